@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| A subdirectory returned to its former shard after 13 to 18 s | A split made a partition with a new id and no records | A new boundary inherits the records that covered it, unless a size split made it |
+| A subdirectory returned to its former shard after 13 to 18 s | A split made a partition with a new id and no records | A new boundary inherits the records that covered it |
 | A partition returned 19 s after the restart of one node | The records were in the memory of the shard's leader and the controller's | Each migration's event has the partition's records, and a new leader reads the events. The controller also keeps what the shards report |
 | A failover undid a manual layout after 9 s | The same, for manual changes | Their events keep the directory |
 | A rename of the parent did so after 7 s | The cooldown was keyed by path | It is keyed by directory id |
@@ -17,12 +17,18 @@ all could have moved there for five minutes. Putting the records into the shards
 and 21 policy tests failed. Inheriting for one generation left one of them failing. So did an exception for emptier destinations, and a bound on
 the parent's growth left four.
 
-**What remains.** A subdirectory that a size split cuts off can return once to its parent's former shard, which is the case that the tester saw.
-The event of `admin migrate` does not name the source. That record is lost if the controller's leader and the source's leader
-both restart, after a snapshot. A merged directory's records do not pass to its parent.
+**Size splits, second attempt.** Inheriting until the namespace has grown 2, 4, 8 or 16 times failed 3, 3, 15 and 18 policy tests. Now only the moves during a
+bulk import are exempt, which is a growth by ten size caps within 5 s. All policy tests pass, and the two `CooldownTest` cases that the regression's fix had loosened are restored.
 
-**Tests.** `CooldownTest` in `balancer_test.cc`. Its `ManualDeparture` and `PiecesOfASizeSplit` cases are expected to fail. Two cases at first passed with the fix disabled, since
-no move was worth its cost. With more files, one then failed with the fix: a shard split a hot directory just after `balancer off`, which a node
-learns only with its next report, and hot splits ignore cooldowns. That delay remains, and the test's set-up waits for it.
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A manually migrated partition returned after a restart of all nodes | The command's event did not name the source | It does |
+| A hot split started just after `admin balancer off` | A node learned of it with the reply to its next report | The command waits until each node that is up has confirmed it |
+| Queued moves undid an acknowledged `admin migrate`; a lead of a tester of the fixes, a model | The balancer learned of a command from its event, which follows the reply. And an action had the sequence of its round's end | The controller protects the directory from the command's start. An action has the sequence of its round's start |
 
-**Cost.** About 25 bytes in an event for each record.
+**What remains.** During a bulk import, a subdirectory can return to its parent's former shard (`KnownBalancerIssueTest.BulkImportReturnsEntriesToAShard`). A merged directory's records do not
+pass to its parent. A node that is cut off from the controller goes on splitting hot directories, as it must while the controller is down.
+
+**Tests.** `CooldownTest`, `NoHotSplitStartsDirectlyAfterItIsTurnedOff` and `SteadyGrowthReturnsNoEntryToAShard`.
+
+**Cost.** About 25 bytes in an event for each record. `admin balancer off` takes up to a report interval longer. In a slower growth, the first shard can stay small for five minutes.

@@ -18,5 +18,7 @@ rename. Not built.
 
 **Test.** `TransactionProgressTest.RenameAboveASilentShardHoldsOtherWritesOnlyOnce` and the two tests after it.
 
-**Cost.** The first attempt still holds its locks for one timeout. A cut whose own coordinator has stalled disks still waits for
-its whole timeout.
+**Cost.** The first attempt still holds its locks for one timeout.
+
+**Cuts.** Each new coordinator of a backup still held all writes once. A cut's probe is now an empty command instead of a read, so no shard is pinned unless all
+can commit (`CutLocksNoShardWhileOneCannotCommit`). That costs one more commit. The command also leaves a coordinator that is silent for a third of its timeout.

@@ -125,7 +125,7 @@ ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group
       editor_(context.loop, group, state.map()),
       tracker_(context.loop, editor_, context.replacement_delay),
       placement_(context, editor_, tracker_),
-      balancer_(context, editor_, tracker_.reports(), state.events()),
+      balancer_(context, editor_, tracker_, state.events()),
       key_rotator_(context, editor_),
       queries_(context.loop, kQueryInterval),
       periodic_timer_(context.loop),
@@ -242,6 +242,13 @@ void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, Reply
         return HandleControl(request.control(), *reply.mutable_control());
       });
       editor_.SetCredential({});
+      if (reply.has_step_stamp()) balancer_.BeginCommand(request.control());
+      if (request.control().has_set_balancer() && !reply.control().has_stamp()) {
+        respond = [this, respond = std::move(respond)](const pb::ControllerReply& result) mutable {
+          balancer_.WaitForNodes(
+              [result, respond = std::move(respond)]() mutable { respond(result); });
+        };
+      }
       ScheduleReconciliation();
       if (editor_.map().settings().are_ticket_keys_exposed()) {
         respond = DelayUntilKeysAreReplaced(std::move(respond));
@@ -249,6 +256,7 @@ void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, Reply
       break;
     case pb::ControllerRequest::kCompleteCommand:
       sequencer_.CompleteCommand(request.complete_command());
+      balancer_.EndCommand(request.complete_command().id());
       break;
     case pb::ControllerRequest::kRecordEvents:
       for (pb::Event event : request.record_events().events()) {

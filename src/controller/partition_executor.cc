@@ -122,14 +122,14 @@ class PartitionExecutor::Change {
     migrate.set_first_hash(fragment.first_hash());
     migrate.set_last_hash(fragment.last_hash());
     migrate.set_destination(destination);
-    RunStep(fragment.shard(), request,
-            [this, first_hash = fragment.first_hash(), destination](const auto& reply) {
-              result_.set_max_write_pause_ms(
-                  std::max(result_.max_write_pause_ms(), reply.write_pause_ms()));
-              first_failure_time_.reset();
-              fragments_.erase(first_hash);
-              ListFragments(destination, [this] { FinishMigration(Status()); });
-            });
+    RunStep(fragment.shard(), request, [this, fragment, destination](const auto& reply) {
+      result_.set_max_write_pause_ms(
+          std::max(result_.max_write_pause_ms(), reply.write_pause_ms()));
+      first_failure_time_.reset();
+      fragments_.erase(fragment.first_hash());
+      AddDeparture(fragment, *result_.mutable_departures());
+      ListFragments(destination, [this] { FinishMigration(Status()); });
+    });
   }
 
   // A round ends only after all its calls, so that none of them completes in a later attempt.
@@ -258,6 +258,18 @@ void PartitionExecutor::ApplyLayout(std::string path, LayoutFunction get_layout,
         changes_.erase(id);
         done(std::move(result));
       });
+}
+
+void AddDeparture(const pb::Route& fragment,
+                  google::protobuf::RepeatedPtrField<pb::Departure>& departures) {
+  const auto known = std::ranges::find(departures, fragment.shard(), &pb::Departure::shard);
+  const bool is_new = known == departures.end();
+  pb::Departure& departure = is_new ? *departures.Add() : *known;
+  departure.set_directory_id(fragment.directory_id());
+  departure.set_shard(fragment.shard());
+  if (is_new || fragment.first_hash() < departure.first_hash())
+    departure.set_first_hash(fragment.first_hash());
+  departure.set_last_hash(std::max(departure.last_hash(), fragment.last_hash()));
 }
 
 Status MakeDestinationError(ShardId destination, ShardId shard_count) {

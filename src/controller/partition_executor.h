@@ -19,6 +19,10 @@ namespace ridgeway {
 // The error of a migration to a shard that does not exist.
 Status MakeDestinationError(ShardId destination, ShardId shard_count);
 
+// Records that `fragment` has left its shard. One range covers all fragments of a shard.
+void AddDeparture(const pb::Route& fragment,
+                  google::protobuf::RepeatedPtrField<pb::Departure>& departures);
+
 // Says where one hash range of a directory should be.
 struct FragmentTarget {
   HashRange range;

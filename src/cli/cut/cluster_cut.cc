@@ -32,8 +32,9 @@ struct PinnedCut {
   std::map<ShardId, uint64_t> cut_ids;  // Of the selected shards.
 };
 
+// If the coordinator does not answer, advances `attempt_index` to its last attempt.
 Result<PinnedCut> TryPinCut(Session& session, const ClusterCut::ShardFilter& is_selected,
-                            size_t attempt_index,
+                            size_t& attempt_index,
                             std::map<ShardId, size_t>& silent_attempt_counts) {
   RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
   if (status.shards().empty()) return Status(ErrorCode::kUnavailable, "the cluster has no shards");
@@ -65,8 +66,14 @@ Result<PinnedCut> TryPinCut(Session& session, const ClusterCut::ShardFilter& is_
   }
   request.mutable_relay()->set_shard(
       pinned_shards[attempt_index / kAttemptsPerCoordinator % pinned_shards.size()]);
-  RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
-  const pb::ShardAdminReply& result = reply.relay();
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  const Result<pb::ControlReply> reply =
+      SendControlRequest(*client, request, session.GetTimeout(kBeginTimeout) / 3);
+  if (!reply.ok()) {
+    attempt_index += kAttemptsPerCoordinator - 1 - attempt_index % kAttemptsPerCoordinator;
+    return reply.status();
+  }
+  const pb::ShardAdminReply& result = reply->relay();
   for (const ShardId shard : result.silent_shards()) ++silent_attempt_counts[shard];
   if (result.error() != 0) return Status(static_cast<ErrorCode>(result.error()), result.message());
   if (result.cut_ids_size() != std::ssize(pinned_shards)) {

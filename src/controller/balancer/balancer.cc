@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/path.h"
 #include "controller/events.h"
 
 namespace ridgeway {
@@ -17,6 +18,7 @@ constexpr Duration kRoundIntervalPerNode = 40us;
 constexpr Duration kSplitTimeout = 2s;
 constexpr Duration kMigrationTimeout = 60s;
 constexpr Duration kMergeTimeout = 10s;
+constexpr Duration kNodePollInterval = 20ms;
 
 // In the order of BalancerAction::change.
 constexpr std::array kEventKinds = {"split", "migrate", "merge", "leader_move", "split"};
@@ -35,11 +37,11 @@ Status GetStatus(const Result<pb::ShardAdminReply>& reply) {
 
 }  // namespace
 
-Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const ReportTable& reports,
+Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const NodeTracker& tracker,
                    const std::deque<pb::Event>& earlier_events)
     : context_(context),
       editor_(editor),
-      reports_(reports),
+      tracker_(tracker),
       policy_(std::make_shared<BalancerPolicy>(context.balancer)),
       hints_(policy_->hints()),
       // The first round waits until every node has reported.
@@ -51,6 +53,23 @@ Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const Re
 
 void Balancer::AddHints(pb::ReportReply& reply) const {
   if (editor_.map().settings().balancer_enabled()) *reply.mutable_hints() = hints_;
+}
+
+// A node ignores the reply to a report once it has sent the next, so no earlier hints can follow.
+void Balancer::PollNodes(TimePoint start_time, Task done) {
+  const auto may_split = [this](const auto& item) {
+    const ReportTable::NodeEntry* entry = tracker_.reports().FindNode(item.first);
+    return item.second.up() && (entry == nullptr || entry->report.splits_hot_directories());
+  };
+  if (editor_.map().settings().balancer_enabled() ||
+      (tracker_.HaveRunningNodesReportedSince(start_time) &&
+       std::ranges::none_of(editor_.map().nodes(), may_split))) {
+    return done();
+  }
+  context_.loop.StartTimer(kNodePollInterval,
+                           guard_.Wrap([this, start_time, done = std::move(done)]() mutable {
+                             PollNodes(start_time, std::move(done));
+                           }));
 }
 
 void Balancer::ScheduleRound(bool is_urgent) {
@@ -68,7 +87,7 @@ void Balancer::StartRound() {
   last_round_ = context_.loop.Now();
   next_round_ = TimePoint::max();
   if (!editor_.map().settings().balancer_enabled()) return ScheduleRound(/*is_urgent=*/false);
-  const auto round = std::make_shared<Round>(Round{editor_.map(), reports_});
+  const auto round = std::make_shared<Round>(Round{editor_.map(), tracker_.reports()});
   is_round_running_ = true;
   context_.loop.RunInBackground(
       BackgroundExecutor::kPlan,
@@ -77,17 +96,19 @@ void Balancer::StartRound() {
         round->actions =
             policy->PlanActions({round->map, round->reports, hash_seed, now, wall_time});
       },
-      guard_.Wrap([this, round] { FinishRound(std::move(round->actions)); }));
+      guard_.Wrap([this, round, stamp = editor_.CreateActionStamp()] {
+        FinishRound(std::move(round->actions), stamp);
+      }));
 }
 
-void Balancer::FinishRound(std::vector<BalancerAction> actions) {
+void Balancer::FinishRound(std::vector<BalancerAction> actions, const pb::ChangeStamp& stamp) {
   is_round_running_ = false;
   for (Task& update : std::exchange(pending_updates_, {})) update();
   hints_ = policy_->hints();
   for (BalancerAction& action : actions) {
     if (editor_.map().settings().balancer_enabled() ||
         std::holds_alternative<ReportedSplit>(action.change)) {
-      StartAction(std::make_shared<BalancerAction>(std::move(action)));
+      StartAction(std::make_shared<BalancerAction>(std::move(action)), stamp);
     } else {
       FinishAction(action, Status(ErrorCode::kUnavailable, "the balancer was turned off"));
     }
@@ -100,7 +121,21 @@ void Balancer::UpdatePolicy(Task update) {
   pending_updates_.push_back(std::move(update));
 }
 
+void Balancer::BeginCommand(const pb::ControlRequest& request) {
+  const Result<std::string> path =
+      NormalizePath(request.migrate().path() + request.split().path() + request.merge().path());
+  if (!path.ok()) return;
+  UpdatePolicy(
+      [this, id = request.stamp().id(), path = *path, is_migration = request.has_migrate(),
+       now = context_.loop.Now()] { policy_->BeginManualCommand(id, path, is_migration, now); });
+}
+
+void Balancer::EndCommand(uint64_t id) {
+  UpdatePolicy([this, id, now = context_.loop.Now()] { policy_->EndManualCommand(id, now); });
+}
+
 void Balancer::ObserveEvent(const pb::Event& event) {
+  EndCommand(~event.id());  // If this is the event of a command that has timed out.
   if (event.manual_directory_id() == 0 && event.departures().empty()) return;
   const TimePoint now = context_.loop.Now();
   // The wall time may have jumped back.
@@ -114,13 +149,13 @@ void Balancer::ObserveEvent(const pb::Event& event) {
   });
 }
 
-void Balancer::StartAction(const ActionPointer& action) {
+void Balancer::StartAction(const ActionPointer& action, const pb::ChangeStamp& stamp) {
   if (std::holds_alternative<SplitAction>(action->change)) {
-    SendSplitRequest(action, 0);
+    SendSplitRequest(action, stamp, 0);
   } else if (const auto* migrate = std::get_if<MigrateAction>(&action->change)) {
     pb::ShardAdminRequest request;
     *request.mutable_migrate() = migrate->request;
-    *request.mutable_stamp() = editor_.CreateActionStamp();
+    *request.mutable_stamp() = stamp;
     context_.executor.CallShard(migrate->source, request, kMigrationTimeout,
                                 guard_.Wrap([this, action](const auto& reply) {
                                   FinishAction(*action, GetStatus(reply));
@@ -128,8 +163,8 @@ void Balancer::StartAction(const ActionPointer& action) {
   } else if (const auto* merge = std::get_if<MergeAction>(&action->change)) {
     const DirectoryLayout layout{{{merge->range, merge->destination}}, merge->into_parent};
     context_.executor.ApplyLayout(
-        merge->path, [layout] { return Result<DirectoryLayout>(layout); },
-        editor_.CreateActionStamp(), kMergeTimeout, guard_.Wrap([this, action](const auto& reply) {
+        merge->path, [layout] { return Result<DirectoryLayout>(layout); }, stamp, kMergeTimeout,
+        guard_.Wrap([this, action](const auto& reply) {
           FinishAction(*action, reply.ok() ? Status() : reply.status());
         }));
   } else if (std::holds_alternative<ReportedSplit>(action->change)) {
@@ -143,17 +178,18 @@ void Balancer::StartAction(const ActionPointer& action) {
   }
 }
 
-void Balancer::SendSplitRequest(const ActionPointer& action, size_t request_index) {
+void Balancer::SendSplitRequest(const ActionPointer& action, const pb::ChangeStamp& stamp,
+                                size_t request_index) {
   const auto& split = std::get<SplitAction>(action->change);
   if (request_index == split.requests.size()) return FinishAction(*action, {});
   pb::ShardAdminRequest request;
   *request.mutable_split() = split.requests[request_index];
-  *request.mutable_stamp() = editor_.CreateActionStamp();
+  *request.mutable_stamp() = stamp;
   context_.executor.CallShard(split.shard, request, kSplitTimeout,
-                              guard_.Wrap([this, action, request_index](const auto& reply) {
+                              guard_.Wrap([this, action, stamp, request_index](const auto& reply) {
                                 const Status status = GetStatus(reply);
                                 if (!status.ok()) return FinishAction(*action, status);
-                                SendSplitRequest(action, request_index + 1);
+                                SendSplitRequest(action, stamp, request_index + 1);
                               }));
 }
 

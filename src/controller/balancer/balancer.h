@@ -7,6 +7,7 @@
 #include "controller/balancer/policy.h"
 #include "controller/controller_context.h"
 #include "controller/map_editor.h"
+#include "controller/node_tracker.h"
 
 namespace ridgeway {
 
@@ -15,7 +16,7 @@ namespace ridgeway {
 // in proportion to the routes, so it runs on a background thread, with copies of its input.
 class Balancer {
  public:
-  Balancer(const ControllerContext& context, MapEditor& editor, const ReportTable& reports,
+  Balancer(const ControllerContext& context, MapEditor& editor, const NodeTracker& tracker,
            const std::deque<pb::Event>& earlier_events);
 
   void AddHints(pb::ReportReply& reply) const;
@@ -23,21 +24,33 @@ class Balancer {
   // Adopts the cooldowns of `event`.
   void ObserveEvent(const pb::Event& event);
 
+  // Called when the controller lets a node execute `request` on the shards, and when that has
+  // ended.
+  void BeginCommand(const pb::ControlRequest& request);
+  void EndCommand(uint64_t id);
+
+  // While the balancer is off, delays `done` until each node that is up has stopped splitting hot
+  // directories.
+  void WaitForNodes(Task done) { PollNodes(context_.loop.Now(), std::move(done)); }
+
  private:
   using ActionPointer = std::shared_ptr<const BalancerAction>;
 
+  void PollNodes(TimePoint start_time, Task done);
   void ScheduleRound(bool is_urgent);
   void StartRound();
-  void FinishRound(std::vector<BalancerAction> actions);
+  void FinishRound(std::vector<BalancerAction> actions, const pb::ChangeStamp& stamp);
   // Runs `update` now, or after the running round.
   void UpdatePolicy(Task update);
-  void StartAction(const ActionPointer& action);
-  void SendSplitRequest(const ActionPointer& action, size_t request_index);
+  // `stamp` dates from the start of the round, so each command that it did not know supersedes it.
+  void StartAction(const ActionPointer& action, const pb::ChangeStamp& stamp);
+  void SendSplitRequest(const ActionPointer& action, const pb::ChangeStamp& stamp,
+                        size_t request_index);
   void FinishAction(const BalancerAction& action, const Status& status);
 
   const ControllerContext& context_;
   MapEditor& editor_;
-  const ReportTable& reports_;
+  const NodeTracker& tracker_;
   // The background thread has exclusive access while `is_round_running_`.
   const std::shared_ptr<BalancerPolicy> policy_;
   bool is_round_running_ = false;

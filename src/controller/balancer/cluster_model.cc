@@ -9,6 +9,7 @@
 
 #include "base/path.h"
 #include "protocol/frame.h"
+#include "protocol/garbage_messages.h"
 
 namespace ridgeway {
 namespace {
@@ -19,7 +20,11 @@ constexpr Duration kFirstReportTimeout = 60s;
 constexpr double kDefaultBytesPerEntry = 64;
 // What a busy node uses beside its entries, for logs, buffers and connections.
 constexpr double kOtherMemoryBytes = 160 << 20;
+// The size of an entry is measured from this many entries on, or if they take this many bytes.
 constexpr uint64_t kMinEntryCountForDensity = 100'000;
+constexpr uint64_t kMinBytesForDensity = 4 << 20;
+constexpr uint64_t kMaxEmptyShardBytes = 64 << 10;
+constexpr double kMinMemorySizeCap = 256;
 // A node is overloaded above this utilization, within these multiples of the mean.
 constexpr double kHighUtilization = 0.8;
 constexpr double kMinOverloadRatio = 1.1;
@@ -34,14 +39,22 @@ std::string_view GetPath(const Partition& partition) { return partition.path(); 
 double ComputeBytesPerEntry(const ReportTable& reports) {
   uint64_t entry_count = 0;
   uint64_t memory_bytes = 0;
+  uint64_t overhead_bytes = 0;
   for (const auto& [id, entry] : reports.nodes()) {
     for (const pb::GroupReport& group : entry->report.groups()) {
       entry_count += group.summary().entry_count() + group.summary().trash_entry_count();
       memory_bytes += group.summary().memory_bytes();
+      overhead_bytes += kMaxEmptyShardBytes +
+                        group.summary().garbage_location_count() * kTypicalGarbageLocationBytes;
     }
   }
-  if (entry_count < kMinEntryCountForDensity || memory_bytes == 0) return kDefaultBytesPerEntry;
-  return static_cast<double>(memory_bytes) / entry_count;
+  if (entry_count >= kMinEntryCountForDensity && memory_bytes > 0) {
+    return static_cast<double>(memory_bytes) / entry_count;
+  }
+  if (entry_count == 0 || memory_bytes < 2 * overhead_bytes + kMinBytesForDensity) {
+    return kDefaultBytesPerEntry;
+  }
+  return static_cast<double>(memory_bytes - overhead_bytes) / entry_count;
 }
 
 // The first rounds take the plain mean of their reports. Otherwise every partition would look cold,
@@ -330,8 +343,19 @@ void ClusterModel::SumUsage() {
   for (const Shard& shard : shards_) {
     mean_shard_entry_count_ += shard.usage.entry_count / shards_.size();
   }
-  size_cap_ = std::clamp<double>(mean_shard_entry_count_ / options_.caps_per_shard,
-                                 options_.min_size_cap, options_.max_size_cap);
+  size_cap_ = ComputeSizeCap(mean_shard_entry_count_);
+}
+
+double ClusterModel::ComputeSizeCap(double mean_shard_entry_count) const {
+  const double size_cap = std::clamp<double>(mean_shard_entry_count / options_.caps_per_shard,
+                                             options_.min_size_cap, options_.max_size_cap);
+  double max_entry_count = 0;
+  for (const auto& [id, node] : nodes_) {
+    max_entry_count = std::max(max_entry_count, node.max_entry_count);
+  }
+  if (max_entry_count == 0) return size_cap;
+  // Files with many locations can fill a node before they reach min_size_cap.
+  return std::min(size_cap, std::max(max_entry_count / options_.caps_per_shard, kMinMemorySizeCap));
 }
 
 void ClusterModel::AddUsage(Shard& shard, const ResourceUsage& usage) {

@@ -143,6 +143,8 @@ class ClusterModel {
   // True while the two values above are extrapolated to a shard whose first report may yet arrive.
   bool awaits_shard_sizes() const { return awaits_shard_sizes_; }
 
+  double ComputeSizeCap(double mean_shard_entry_count) const;
+
   // One for each node or each shard, whichever are fewer, within
   // BalancerOptions::max_fragment_count.
   size_t max_fragment_count() const { return max_fragment_count_; }

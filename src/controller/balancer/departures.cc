@@ -9,6 +9,27 @@ namespace {
 
 using Partition = ClusterModel::Partition;
 
+// A bulk import adds this many times the size cap within one interval.
+constexpr double kMinImportGrowth = 10;
+constexpr Duration kGrowthInterval = 5s;
+
+void DetectImport(PlanningRound& round) {
+  double entry_count = 0;
+  for (const ClusterModel::Shard& shard : round.model().shards()) {
+    if (shard.summary == nullptr) return;
+    entry_count += shard.summary->entry_count();
+  }
+  GrowthHistory& growth = round.history().growth;
+  if (!growth.sample_time || round.now() - *growth.sample_time > kGrowthInterval) {
+    growth.sample_time = round.now();
+    growth.sampled_entry_count = entry_count;
+  }
+  const double size_cap = round.model().ComputeSizeCap(entry_count / round.model().shards().size());
+  if (entry_count - growth.sampled_entry_count < kMinImportGrowth * size_cap) return;
+  if (growth.import_end_time < *growth.sample_time) growth.import_start_time = *growth.sample_time;
+  growth.import_end_time = round.now() + kGrowthInterval;
+}
+
 // Returns the records of `directory_id` that overlap `range`.
 std::vector<MigrationRecord> FindRecords(const BalancerHistory& history, EntryId directory_id,
                                          HashRange range) {
@@ -29,13 +50,10 @@ void InheritDepartures(PlanningRound& round, const Partition& partition) {
       !std::ranges::all_of(round.model().FindFragments(partition.path()), is_new)) {
     return;
   }
-  // A whole import descends from a few partitions of one shard, by size splits. If their pieces
-  // inherited the records, that shard would stay nearly empty.
-  if (std::ranges::any_of(round.history().moves, [&](const PlannedMove& move) {
-        return move.origin == PartitionOrigin::kSizeSplit && move.path == partition.path();
-      })) {
-    return;
-  }
+  const bool is_size_split = std::ranges::any_of(round.history().moves, [&](const auto& move) {
+    return move.origin == PartitionOrigin::kSizeSplit && move.path == partition.path();
+  });
+  const GrowthHistory& growth = round.history().growth;
   const Partition* parent = round.model().FindParent(partition.path());
   // Every boundary is new in the first round. One that has moved since its split has had an event.
   if (parent == nullptr ||
@@ -46,6 +64,11 @@ void InheritDepartures(PlanningRound& round, const Partition& partition) {
   const NameHash hash = HashName(round.input().hash_seed, path.substr(0, path.find('/')));
   for (const MigrationRecord& record :
        FindRecords(round.history(), parent->route->directory_id(), {hash, hash})) {
+    // A whole import descends from a few partitions of one shard, by size splits. If their pieces
+    // inherited its records, that shard would stay nearly empty.
+    if (is_size_split && record.time >= growth.import_start_time &&
+        record.time <= growth.import_end_time)
+      continue;
     RecordDeparture(round.history(), partition.route->directory_id(),
                     {HashRange(), record.shard, record.time});
   }
@@ -65,6 +88,7 @@ void RecordDeparture(BalancerHistory& history, EntryId directory_id,
 
 void TrackDepartures(PlanningRound& round) {
   BalancerHistory& history = round.history();
+  DetectImport(round);
   // The shards also report the moves that the balancer did not make, and forget them in a restart.
   for (const ClusterModel::Shard& shard : round.model().shards()) {
     if (shard.report == nullptr) continue;

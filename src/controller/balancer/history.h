@@ -86,6 +86,20 @@ struct NodeHistory {
   TimePoint last_relief;  // When a shard that it leads last had a planned move.
 };
 
+struct GrowthHistory {
+  std::optional<TimePoint> sample_time;
+  double sampled_entry_count = 0;  // Of the namespace.
+  // The last period in which the namespace grew as fast as in a bulk import.
+  TimePoint import_start_time = TimePoint::min();
+  TimePoint import_end_time = TimePoint::min();
+};
+
+// An administrator's migration, split or merge.
+struct ManualCommand {
+  std::string path;
+  TimePoint end_time;  // The latest possible one, while the command runs.
+};
+
 struct BalancerHistory {
   std::optional<TimePoint> first_round;
   std::optional<TimePoint> last_round;
@@ -94,10 +108,12 @@ struct BalancerHistory {
   // By directory id and first hash. Its iteration order must not affect a decision.
   absl::node_hash_map<std::pair<EntryId, NameHash>, PartitionHistory> partitions;
   std::map<EntryId, std::vector<MigrationRecord>> migration_records;
+  GrowthHistory growth;
   std::list<PlannedMove> moves;
   std::map<uint64_t, std::vector<std::string>> running_merges;  // The paths that each locks.
   std::map<NodeId, NodeHistory> nodes;
-  std::map<EntryId, TimePoint> manual_changes;  // By directory id.
+  std::map<EntryId, TimePoint> manual_changes;        // By directory id.
+  std::map<uint64_t, ManualCommand> manual_commands;  // By the id of the stamp.
   // By shard and transaction number: when each pb::HotDirectorySplit was last reported.
   std::map<std::pair<ShardId, uint64_t>, TimePoint> reported_splits;
 };

@@ -22,6 +22,12 @@ class BalancerPolicy {
   // Keeps the balancer from undoing what an administrator did to the partitions of a directory.
   void ObserveManualChange(EntryId directory_id, TimePoint time);
 
+  // The same for the directory `path`, from the start of the command `id`, whose event comes only
+  // after its reply. With `includes_subtree`, also drops the queued moves below `path`.
+  void BeginManualCommand(uint64_t id, const std::string& path, bool includes_subtree,
+                          TimePoint now);
+  void EndManualCommand(uint64_t id, TimePoint now);
+
   // `departure` is from the event of an earlier leader of the controller.
   void ObserveDeparture(const pb::Departure& departure, TimePoint event_time);
 

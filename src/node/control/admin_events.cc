@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/path.h"
 #include "controller/cluster_map.h"
+#include "controller/partition_executor.h"
 #include "ridgeway/entry.h"
 
 namespace ridgeway {
@@ -35,6 +36,18 @@ EntryId FindChangedDirectory(const pb::ControlRequest& request,
       NormalizePath(request.migrate().path() + request.split().path() + request.merge().path());
   const std::optional<pb::Route> route = path.ok() ? view.FindRoute({*path, 0}) : std::nullopt;
   return route && (result.ok() || route->prefix() == *path) ? route->directory_id() : 0;
+}
+
+// The fragments of a migration that has timed out may yet leave their present shards.
+void AddPendingDepartures(const pb::MigratePathRequest& request, const ClusterView& view,
+                          pb::Event& event) {
+  const Result<std::string> path = NormalizePath(request.path());
+  for (uint64_t hash = 0; path.ok() && hash <= kMaxNameHash;) {
+    const std::optional<pb::Route> route = view.FindRoute({*path, static_cast<NameHash>(hash)});
+    if (!route || route->prefix() != *path) return;
+    if (route->shard() != request.destination()) AddDeparture(*route, *event.mutable_departures());
+    hash = uint64_t{route->last_hash()} + 1;
+  }
 }
 
 // The shards complete the steps that they have begun.
@@ -122,6 +135,8 @@ std::optional<pb::Event> MakeAdminEvent(const pb::ControlRequest& request,
   const uint64_t id = request.stamp().id();
   event->set_id(is_in_doubt && id != 0 ? ~id : id);
   event->set_manual_directory_id(FindChangedDirectory(request, result, view));
+  if (result.ok()) *event->mutable_departures() = result->partition_change().departures();
+  if (is_in_doubt && request.has_migrate()) AddPendingDepartures(request.migrate(), view, *event);
   if (is_in_doubt) event->mutable_reason()->append("; it timed out, and may still take effect");
   return event;
 }

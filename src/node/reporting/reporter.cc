@@ -116,6 +116,7 @@ pb::NodeReport Reporter::CreateReport() const {
       dependencies_.options.feature_versions.newest);
   *report.mutable_load() = dependencies_.monitor.load();
   report.set_stopping(is_stopping_);
+  report.set_splits_hot_directories(splits_hot_directories_);
   for (const auto& [id, member] : dependencies_.replicas.members()) {
     if (id != kControllerGroup) report.set_replica_count(report.replica_count() + 1);
     const raft::Group& group = *member->group;
@@ -229,6 +230,9 @@ void Reporter::HandleReply(const pb::ReportReply& reply, bool was_omitted) {
 }
 
 void Reporter::SetHints(const pb::BalancerHints& hints) {
+  // The command that has turned the balancer off waits for the next report.
+  const bool is_enabled = hints.has_hot_directories() || hints.max_partition_entry_count() != 0;
+  is_urgent_ |= std::exchange(splits_hot_directories_, is_enabled) && !is_enabled;
   for (const auto& [id, member] : dependencies_.replicas.members()) {
     if (member->replica != nullptr) member->replica->SetBalancerHints(hints);
   }

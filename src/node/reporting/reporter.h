@@ -60,6 +60,7 @@ class Reporter {
   bool is_in_flight_ = false;
   bool was_urgent_ = false;  // The last report.
   bool is_stopping_ = false;
+  bool splits_hot_directories_ = false;
   bool is_controller_reachable_ = false;
   bool awaits_routes_ = false;  // The last report had a route delta.
   std::optional<uint64_t> first_controller_version_;

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
+#include "client/control.h"
 #include "simulation/cluster/cluster_fixture.h"
 
 namespace ridgeway::simulation {
@@ -49,6 +49,12 @@ class BalancerTest : public ClusterFixture {
     SendAtRate(count, rate, [&](int index, auto done) {
       client_->Lookup(fmt::format("{}/{}", directory, index % file_count), {}, done);
     });
+  }
+
+  // Uses the production client, which has the controller order the command.
+  bool SendCommand(const pb::ControlRequest& request) {
+    return Await([&](auto done) { SendControlRequest(*client_, request, 30s, done); }) ==
+           ErrorCode::kOk;
   }
 
   size_t CountShardsOf(const std::string& path) {
@@ -310,7 +316,7 @@ TEST_P(CooldownTest, ManualMergeProtectsTheReceivingPartition) {
   ExpectLayoutToStayForAMinute();
 }
 
-TEST_P(CooldownTest, SubdirectoriesDoNotReturnToTheShardThatTheirParentLeft) {
+TEST_P(CooldownTest, PiecesOfAManualSplitDoNotReturnToTheShardThatTheirParentLeft) {
   for (int index = 0; index < 8; ++index) {
     ASSERT_TRUE(Split(fmt::format("/data/{}", index), 1).ok());
   }
@@ -318,15 +324,13 @@ TEST_P(CooldownTest, SubdirectoriesDoNotReturnToTheShardThatTheirParentLeft) {
   EXPECT_LT(CountEntries(kFirstShard), 100);
 }
 
-// A known issue: the subdirectories that a size split cuts off inherit no records.
-TEST_P(CooldownTest, PiecesOfASizeSplitDoNotReturnToTheShardThatTheirParentLeft) {
+TEST_P(CooldownTest, SubdirectoriesDoNotReturnToTheShardThatTheirParentLeft) {
   MakeDirectory("/data/large");
   CreateFiles("/data/large", 12'000, 20'000);
   SetBalancer(true);
   simulator_.RunFor(90s);
   ASSERT_GT(CountShardsOf("/data/large"), 1);
-  const uint64_t returned_count = CountEntries(kFirstShard);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(returned_count, 100), "returned_count");
+  EXPECT_LT(CountEntries(kFirstShard), 100);
 }
 
 TEST_P(CooldownTest, DeparturesSurviveSnapshotsAndARestartOfAllNodes) {
@@ -340,7 +344,6 @@ TEST_P(CooldownTest, DeparturesSurviveSnapshotsAndARestartOfAllNodes) {
     if (cluster_->Control(request)->locate().owner().shard() != 2) {
       MakeDirectory(fmt::format("/data/{}/new", index));
       CreateFiles(fmt::format("/data/{}/new", index), 5000, 20'000);
-      ASSERT_TRUE(Split(fmt::format("/data/{}/new", index), 1).ok());  // Precedes a size split.
       continue;
     }
     SendAtRate(3000, 2000, [&](int, auto done) {
@@ -351,7 +354,7 @@ TEST_P(CooldownTest, DeparturesSurviveSnapshotsAndARestartOfAllNodes) {
               }),
               ErrorCode::kOk);
   }
-  simulator_.RunFor(65s);  // Exceeds the cooldown of the manual splits.
+  simulator_.RunFor(5s);
   for (size_t index = 0; index < kNodeCount; ++index) cluster_->GetMachine(index).LosePower();
   for (size_t index = 0; index < kNodeCount; ++index) cluster_->StartNode(index);
   SetBalancer(true);
@@ -359,7 +362,6 @@ TEST_P(CooldownTest, DeparturesSurviveSnapshotsAndARestartOfAllNodes) {
   EXPECT_LT(CountEntries(2), 100);
 }
 
-// A known issue: the event of a manual migration does not name its source.
 TEST_P(CooldownTest, ManualDepartureSurvivesSnapshotsAndARestartOfAllNodes) {
   ASSERT_EQ(Create("/file"), ErrorCode::kOk);
   SendAtRate(10'000, 2000, [&](int, auto done) { client_->Update("/file", {.size = 1}, done); });
@@ -367,8 +369,25 @@ TEST_P(CooldownTest, ManualDepartureSurvivesSnapshotsAndARestartOfAllNodes) {
   for (size_t index = 0; index < kNodeCount; ++index) cluster_->StartNode(index);
   SetBalancer(true);
   simulator_.RunFor(90s);
-  const uint64_t returned_count = CountEntries(kFirstShard);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(returned_count, 100), "returned_count");
+  EXPECT_LT(CountEntries(kFirstShard), 100);
+}
+
+// The node that runs the command sends its event afterwards, and may fail before it has.
+TEST_P(CooldownTest, PlannedMoveDoesNotUndoALaterCommandWhoseEventIsDelayed) {
+  simulator_.RunFor(70s);
+  simulator_.GetNetwork().SetFilter([](const Message& message) {
+    return message.bytes.find("\" to shard 2") == std::string_view::npos;
+  });
+  simulator_.GetNetwork().GetConditions().bulk_byte_time = 10us;
+  SetBalancer(true);
+  ASSERT_TRUE(cluster_->WaitForStatus(
+      [](const pb::StatusReply& status) { return status.counters().splits() > 1; }));
+  pb::ControlRequest request;
+  request.mutable_migrate()->set_destination(2);
+  request.mutable_migrate()->set_path("/data");
+  ASSERT_TRUE(SendCommand(request));
+  simulator_.RunFor(20s);
+  EXPECT_GT(CountEntries(2), 8000);
 }
 
 TEST_P(CooldownTest, MigrationThatTimesOutHasAnEvent) {
@@ -432,6 +451,46 @@ TEST_P(BalancerTest, NothingHappensWhileItIsOff) {
   ASSERT_TRUE(cluster_->Control(request).ok());
   simulator_.RunFor(3s);
   EXPECT_GE(CountShardsOf("/hot"), 2);
+}
+
+TEST_P(BalancerTest, NoHotSplitStartsDirectlyAfterItIsTurnedOff) {
+  pb::ControlRequest request;
+  for (int index = 0; index < 4; ++index) {
+    request.mutable_set_balancer()->set_enabled(true);
+    ASSERT_TRUE(SendCommand(request));
+    MakeDirectory("/hot");
+    simulator_.RunFor(2060ms);
+    request.mutable_set_balancer()->set_enabled(false);
+    ASSERT_TRUE(SendCommand(request));
+    CreateFiles("/hot", 1500, 20'000);
+    ASSERT_EQ(Await([&](auto done) { client_->RemoveTree("/hot", {.permanent = true}, done); }),
+              ErrorCode::kOk);
+    simulator_.RunFor(5s);
+  }
+  EXPECT_EQ(GetStatus().counters().splits(), 0);
+}
+
+using WideFileTest = ClusterFixture;
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WideFileTest, GetTestSeeds());
+
+TEST_P(WideFileTest, FewFilesThatTakeMuchMemoryAreSpread) {
+  StartCluster({.node_count = 6, .configure_node = [](size_t, NodeOptions& options) {
+                  options.memory_limit_bytes = 128 << 20;
+                }});
+  std::vector<Location> locations(1024);
+  for (Location& location : locations) {
+    location = {1, simulator_.GetRandom().GenerateBelow(uint64_t{1} << 60)};
+  }
+  for (int index = 0; index < 1200; ++index) {
+    const std::string path = fmt::format("/{}", index);
+    ASSERT_EQ(Await([&](auto done) { client_->Create(path, {.locations = locations}, done); }),
+              ErrorCode::kOk);
+  }
+  simulator_.RunFor(15s);
+  const pb::StatusReply status = GetStatus();
+  for (const pb::GroupStatus& shard : status.shards())
+    EXPECT_LT(shard.summary().entry_count(), 600);
 }
 
 TEST_P(BalancerTest, ManualSplitOfAnEmptyDirectoryStays) {

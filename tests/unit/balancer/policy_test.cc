@@ -1,5 +1,6 @@
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <cmath>
@@ -409,15 +410,59 @@ TEST(PolicyAtScaleTest, ThousandNodesShareThePeakWithFewMoves) {
 }
 
 // The hot twentieth of the namespace is on so few shards that each has 15 times the mean load.
+Trace MakeHotDatasetTrace(double cpu) {
+  return [cpu](Duration, std::vector<Cell>& cells) {
+    for (Cell& cell : cells) {
+      cell.cpu = (0.3 + (cell.dataset == 0 ? 0.7 * kDatasetCount : 0)) * cpu / cells.size();
+    }
+  };
+}
+
+TEST(KnownBalancerIssueTest, HotDatasetLeavesANodeFarAboveTheMeanLoad) {
+  TraceCluster cluster(200, GenerateCells(80'000, 0));
+  cluster.Replay(MakeExponentialImportTrace(4e6), 50s);
+  ASSERT_EQ(cluster.Replay(MakeHotDatasetTrace(40), 45s).return_count, 0);
+  const double imbalance = cluster.GetLoadImbalance();
+  ASSERT_LE(imbalance, 1.7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(imbalance, 1.25), "imbalance");
+}
+
+// Replays a growth of `entries_per_second` for a minute. Returns how many cells returned to a
+// shard.
+size_t CountReturnsDuringGrowth(double entries_per_second) {
+  TraceCluster cluster(4, GenerateCells(2000, 0));
+  const Trace growth = MakeImportTrace(60 * entries_per_second, 60s);
+  std::map<size_t, std::vector<ShardId>> owner_histories;
+  size_t return_count = 0;
+  const Trace trace = [&](Duration time, std::vector<Cell>& cells) {
+    growth(time, cells);
+    for (const auto& [key, partition] : cluster.partitions()) {
+      for (const size_t index : partition.cell_indexes) {
+        std::vector<ShardId>& owners = owner_histories[index];
+        if (!owners.empty() && owners.back() == partition.route.shard()) continue;
+        return_count += std::ranges::count(owners, partition.route.shard());
+        owners.push_back(partition.route.shard());
+      }
+    }
+  };
+  EXPECT_GT(cluster.Replay(trace, 60s).move_count, 3);
+  return return_count;
+}
+
+TEST(PolicyOnSmallNamespaceTest, SteadyGrowthReturnsNoEntryToAShard) {
+  EXPECT_EQ(CountReturnsDuringGrowth(20'000), 0);
+}
+
+TEST(KnownBalancerIssueTest, BulkImportReturnsEntriesToAShard) {
+  const size_t return_count = CountReturnsDuringGrowth(200'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(return_count, 0), "return_count");
+}
+
 // Takes half a minute. Run it with --gtest_also_run_disabled_tests.
 TEST(PolicyAtScaleTest, DISABLED_ThousandNodesSplitAndSpreadAHotDataset) {
   TraceCluster cluster(1000, GenerateCells(400'000, 0));
   cluster.Replay(MakeExponentialImportTrace(20e6), 50s);
-  const Trace skew = [](Duration, std::vector<Cell>& cells) {
-    for (Cell& cell : cells) {
-      cell.cpu = (0.3 + (cell.dataset == 0 ? 0.7 * kDatasetCount : 0)) * 200 / cells.size();
-    }
-  };
+  const Trace skew = MakeHotDatasetTrace(200);
   EXPECT_EQ(cluster.Replay(skew, 45s).return_count, 0);
   EXPECT_LE(cluster.GetLoadImbalance(), 1.7);
   EXPECT_LE(cluster.Replay(skew, 45s).move_count, 10);
