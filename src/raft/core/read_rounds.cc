@@ -20,6 +20,12 @@ ReadRounds::ReadRounds(ReplicaState& state, Replicator& replicator, ReadQueue& l
       retry_timer_(state.options) {}
 
 void ReadRounds::HandleRequest(NodeId sender, const Message& request) {
+  // The first commit of this term may wait for stalled disks. A follower that gets no reply repeats
+  // its request, and starts a position round.
+  if (sender != state_.self && !request.HasFlag(kRecovering) &&
+      state_.commit_index < term_start_index_) {
+    return;
+  }
   // Earlier leaders may have committed anything below the first entry of this term.
   const Request pending{sender,
                         request.nonce,
