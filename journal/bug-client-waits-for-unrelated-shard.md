@@ -22,12 +22,14 @@ retry table holds, and 4 of 300 random runs with small tables then failed.
 | --- | --- | --- |
 | A blocked rename stalled the client's other renames, once their results filled its quota | While the first session is blocked, renames use one session for each destination shard | 160 bytes of the retry table for each, and a second route search for each rename |
 | A control request that started at a paused node waited 2 or 10 s | It first sends a probe, or its request for a stamp. Neither has an effect, so they move on after 50 ms. Each expiry quadruples that time | One round trip, unless a node answered in the last 10 ms |
-| An overloaded shard delayed hedges and retries to others by its own latency | Shards that stated a send interval in the last 3 s have a separate round-trip estimate | Not measurable in the simulator |
+| An overloaded shard delayed hedges and retries to others by its own latency | A second round-trip estimate omits the one or two shards that stated a send interval in the last 3 s | 80 bytes for each client |
 
 Hedging the control request itself was rejected: a copy of `read_garbage` takes a batch that nobody receives.
 
 The first separate estimate applied only while the send interval lasted. Two seconds after an overload, the p99 was then 4.6 and 17 times the normal one in
-`LookupsRecoverFromAnOverload` and `WritesRecoverFromAnOverload`, whose limit is 2.
+`LookupsRecoverFromAnOverload` and `WritesRecoverFromAnOverload`, whose limit is 2. The second kept each shard's state for 3 s. It passed the tests, but
+`ridgeway-simulate-burst --nodes 16 --background 0.5 --surge 1` rose from 1.08 to 1.10 attempts for each request to 1.15 to 1.34 (8 seeds). With three overloaded shards, a client
+therefore uses one estimate for all, which gives 1.08 to 1.10 again.
 
 `QueueOfAnOverloadedShardDelaysNoHedgeToAnother` is an ordinary test again, with two changes. Its limit of 6 ms was the hedge's slack plus 3 ms, and the slack has since become
 10 ms, so it is 13 ms. And its overload lasts 6 s instead of 2, because the first lookup spends the one hedge that a slow client saves in 5 s.

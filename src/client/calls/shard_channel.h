@@ -23,7 +23,6 @@ struct alignas(kCacheLineBytes) SendQueue {
   bool HasRetries() const { return !retries.empty() || !overdue_calls.empty(); }
   Call& GetNextRetry() { return retries.empty() ? overdue_calls.front() : retries.front(); }
   bool IsOverloaded(TimePoint now) const { return now < send_interval_expiry; }
-  bool WasOverloaded(TimePoint now) const { return now < recent_overload_expiry; }
 
   CongestionWindow& GetWindow(const Call::Binding& binding) {
     return binding.is_overdue ? overdue_window : window;
@@ -35,8 +34,7 @@ struct alignas(kCacheLineBytes) SendQueue {
   CallQueue overdue_calls;  // They follow all others, and need `overdue_window` or tokens.
   TimePoint sent_at;
   TimePoint send_interval_expiry;
-  Duration send_interval{};          // Reply::send_interval_us, with jitter.
-  TimePoint recent_overload_expiry;  // Some time after the last reply with a send interval.
+  Duration send_interval{};  // Reply::send_interval_us, with jitter.
   bool is_flush_pending = false;
 
   // Only a queue that cannot send all its calls uses these.

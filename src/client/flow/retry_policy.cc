@@ -23,9 +23,6 @@ constexpr Duration kInitialBackoffTimeout = 20ms;
 // A shorter outage is a failover or a queue, about which not all clients may ask at once.
 constexpr Duration kMinUnresponsiveDuration = 500ms;
 
-// A shard's queue can outlast its send interval, and a client may call it only once a second.
-constexpr Duration kRecentOverloadDuration = 3s;
-
 void RecordFailure(Call& call, bool needs_token) {
   Call::Binding& binding = call.binding;
   const ReplicaSet& replicas = binding.channel->replicas;
@@ -169,22 +166,20 @@ const Address& RetryPolicy::ChooseReplica(const Call& call, ReplicaSet::Mask tri
 
 const RoundTripEstimator& RetryPolicy::GetEstimator(const Call& call, TimePoint now) const {
   const auto class_index = static_cast<size_t>(call.GetRequestClass());
-  const bool is_overloaded =
-      call.binding.channel->GetQueue(call.GetRequestClass()).WasOverloaded(now);
-  return is_overloaded && overloaded_round_trips_[class_index].HasSample()
-             ? overloaded_round_trips_[class_index]
-             : round_trips_[class_index];
+  return overloaded_shards_.Contains(call.binding.channel->shard, now)
+             ? round_trips_[class_index]
+             : unloaded_round_trips_[class_index];
 }
 
 // A class without a sample uses another's: the slacks cover the difference.
 Duration RetryPolicy::GetRetransmissionTimeout(const Call& call, TimePoint now) const {
   const auto class_index = static_cast<size_t>(call.GetRequestClass());
   const auto* estimator = &GetEstimator(call, now);
-  if (!estimator->HasSample()) {
-    estimator = std::ranges::find_if(round_trips_, &RoundTripEstimator::HasSample);
+  for (const RoundTripEstimator& other : round_trips_) {
+    if (!estimator->HasSample()) estimator = &other;
   }
   const Duration round_trip =
-      estimator != round_trips_.end() ? estimator->GetUpperBound() : kUnmeasuredRoundTrip;
+      estimator->HasSample() ? estimator->GetUpperBound() : kUnmeasuredRoundTrip;
   return std::min(round_trip + kTimeoutSlack[class_index], kMaxRetransmissionTimeout);
 }
 
@@ -246,9 +241,8 @@ bool RetryPolicy::TryChargeHedge(const Call& call, TimePoint now) {
 void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint now) {
   const Call::Binding& binding = call.binding;
   const RequestClass request_class = call.GetRequestClass();
-  SendQueue& queue = binding.channel->GetQueue(request_class);
-  if (reply.send_interval_us != 0) queue.recent_overload_expiry = now + kRecentOverloadDuration;
-  CongestionWindow& window = queue.GetWindow(binding);
+  if (reply.send_interval_us != 0) overloaded_shards_.AddShard(binding.channel->shard, now);
+  CongestionWindow& window = binding.channel->GetQueue(request_class).GetWindow(binding);
   if (binding.is_overdue && reply.send_interval_us != 0) {
     window.OnCongestion(binding.sent_at, now);
   } else {
@@ -271,8 +265,7 @@ void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint n
                                   : kMaxRetransmissionTimeout;
   Duration sample = now - (is_last_attempt ? binding.sent_at : binding.first_sent_at);
   if (call.request.allows_relay) sample /= 2;  // The timeout of such a read is doubled.
-  auto& estimators = queue.WasOverloaded(now) ? overloaded_round_trips_ : round_trips_;
-  RoundTripEstimator& round_trip = estimators[static_cast<size_t>(request_class)];
+  RoundTripEstimator& round_trip = round_trips_[static_cast<size_t>(request_class)];
   // Reads leave a node before its queue is long enough for hedges.
   if (request_class == RequestClass::kLookup && binding.attempt_count == 1 &&
       round_trip.HasSample() &&
@@ -280,6 +273,8 @@ void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint n
     OnSlowRead(binding.node, now);
   }
   round_trip.AddSample(std::min(sample, max_sample));
+  if (overloaded_shards_.Contains(binding.channel->shard, now)) return;
+  unloaded_round_trips_[static_cast<size_t>(request_class)].AddSample(std::min(sample, max_sample));
 }
 
 RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {

@@ -6,6 +6,7 @@
 #include "client/calls/shard_channel.h"
 #include "client/flow/circuit_breakers.h"
 #include "client/flow/hedge_budget.h"
+#include "client/flow/overloaded_shards.h"
 #include "client/flow/retry_budget.h"
 #include "client/flow/round_trip_estimator.h"
 #include "client/flow/slow_nodes.h"
@@ -127,14 +128,15 @@ class RetryPolicy {
 
   EventLoop& loop_;
   std::array<RoundTripEstimator, kRequestClassCount> round_trips_;
+  // Without the samples of `overloaded_shards_`, whose queues must delay no retry to another shard.
+  std::array<RoundTripEstimator, kRequestClassCount> unloaded_round_trips_;
+  OverloadedShards overloaded_shards_;
   RetryBudget budget_;  // For retries and probes.
   HedgeBudget hedge_budget_;
   CircuitBreakers breakers_;
   SlowNodes slow_nodes_;
   size_t node_count_ = 0;
   HotShards hot_shards_;
-  // Of the shards that state a send interval, whose queues must delay no retry to another shard.
-  std::array<RoundTripEstimator, kRequestClassCount> overloaded_round_trips_;
 };
 
 }  // namespace ridgeway
