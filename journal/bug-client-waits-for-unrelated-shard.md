@@ -26,8 +26,7 @@ retry table holds, and 4 of 300 random runs with small tables then failed.
 
 Hedging the control request itself was rejected: a copy of `read_garbage` takes a batch that nobody receives.
 
-The first separate estimate applied only while the send interval lasted. Two seconds after an overload, the p99 was then 4.6 and 17 times the normal one in
-`LookupsRecoverFromAnOverload` and `WritesRecoverFromAnOverload`, whose limit is 2. The second kept each shard's state for 3 s. It passed the tests, but
+At first, any number of overloaded shards had a separate estimate. That passed the tests, but
 `ridgeway-simulate-burst --nodes 16 --background 0.5 --surge 1` rose from 1.08 to 1.10 attempts for each request to 1.15 to 1.34 (8 seeds). With three overloaded shards, a client
 therefore uses one estimate for all, which gives 1.08 to 1.10 again.
 

@@ -26,6 +26,10 @@ passes each frame and its principal to the leader, and the replies back. To the 
 **Rejected.** Letting the follower decide: it cannot tell a slow commit or a lock wait from a cut, and its answer would make the client take it for the leader. The client can, because a leader
 refuses a waiting write after 450 ms.
 
-**Test.** `WriteForwardingTest`.
+**A mistake.** The first version trusted one timeout and one follower's reply. But an overloaded leader drops overdue attempts, which time out after 430 ms, and its followers state no delay
+while send intervals keep its queue short. Clients then began to forward 14,000 times in `WritesRecoverFromAnOverload`, which failed for 8 seeds of 20. Forwarding now needs four
+successive timeouts, and no overload in the last 3 s; no seed fails. So a client that is cut off from an overloaded leader waits until the overload ends.
+
+**Tests.** `WriteForwardingTest` and `OverloadCausesNoForwarding`.
 
 **Cost.** The first write takes over 500 ms, later ones one more hop, and one every 5 s a timeout. The flag is stored in the log, and has no effect there.

@@ -11,9 +11,13 @@ class LeaderSilence {
  public:
   void OnWriteTimeout(const Address& leader, TimePoint sent_at, TimePoint now) {
     if (leader != leader_ || now - last_timeout_at_ > 2 * kForwardingDuration) {
+      *this = {};
       leader_ = leader;
       silent_since_ = sent_at;
-      forwarding_expiry_ = {};
+    }
+    if (sent_at >= round_end_) {
+      ++round_count_;
+      round_end_ = now;
     }
     last_timeout_at_ = now;
   }
@@ -24,7 +28,8 @@ class LeaderSilence {
 
   // A follower has named `leader`.
   void OnLeaderNamed(const Address& leader) {
-    if (leader == leader_ && last_timeout_at_ - silent_since_ >= kMinSilentDuration) {
+    if (leader == leader_ && round_count_ >= kMinRoundCount &&
+        last_timeout_at_ - silent_since_ >= kMinSilentDuration) {
       forwarding_expiry_ = last_timeout_at_ + kForwardingDuration;
     }
   }
@@ -36,13 +41,17 @@ class LeaderSilence {
  private:
   // A leader answers or refuses each write within this time.
   static constexpr Duration kMinSilentDuration = 500ms;
+  // A busy leader drops some overdue attempts. The attempts of one round are in flight together.
+  static constexpr uint32_t kMinRoundCount = 4;
   // One write tests the leader after this time, and its timeout starts the next period.
   static constexpr Duration kForwardingDuration = 5s;
 
   Address leader_;
+  uint32_t round_count_ = 0;
   TimePoint forwarding_expiry_;
   TimePoint silent_since_;
   TimePoint last_timeout_at_;
+  TimePoint round_end_;
 };
 
 }  // namespace ridgeway

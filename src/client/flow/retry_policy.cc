@@ -344,7 +344,10 @@ RetryPolicy::Decision RetryPolicy::OnNotLeader(Call& call, const Reply& reply, b
   if (has_hint && call.GetRequestClass() == RequestClass::kWrite) {
     binding.target = Call::Target::kLeader;
     // An overloaded leader drops writes, which must not bypass its queue.
-    if (reply.retry_after_us == 0 && !IsLeaderOverloaded(call, now)) {
+    if (reply.retry_after_us != 0 || IsLeaderOverloaded(call, now) ||
+        overloaded_shards_.Contains(binding.channel->shard, now)) {
+      binding.channel->leader_silence = {};
+    } else {
       binding.channel->leader_silence.OnLeaderNamed(replicas.GetLeader());
     }
     if (reply.retry_after_us != 0 && follows_timeout) {

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/coverage.h"
 #include "client/client_factory.h"
 #include "simulation/scenarios/open_loop_load.h"
 
@@ -124,6 +125,14 @@ TEST_P(UnreachableLeaderTest, HandsOverIfRepliesAreLost) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, UnreachableLeaderTest, testing::Values(1, 200));
+
+TEST_F(LeaderHandoverTest, OverloadCausesNoForwarding) {
+  OpenLoopLoad load(test_, 1000);
+  test_.simulator().GetCpuCosts() = {.client_frame = 45us, .client_reply = 145us, .byte = 50ns};
+  const uint64_t initial_count = GetCoverageCounts().at("node.forwards_writes");
+  EXPECT_GT(OfferCreates(load, 30'000, 2s).max_ms, 1000);
+  EXPECT_EQ(GetCoverageCounts().at("node.forwards_writes"), initial_count);
+}
 
 // With the parameter, the client's requests reach the leader, and only the replies are lost.
 class WriteForwardingTest : public LeaderHandoverTest, public testing::WithParamInterface<bool> {
