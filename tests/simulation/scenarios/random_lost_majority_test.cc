@@ -198,7 +198,6 @@ TEST_P(RandomLostMajorityTest, RecoveryLeavesOneTreeWithAllEntriesOfTheOtherShar
     status = recovery.RecoverAll();
   } while (status.code() == ErrorCode::kIoError);
   EXPECT_TRUE(status.ok()) << status.ToString();
-  EXPECT_TRUE(std::ranges::includes(CollectFileIds(), expected_file_ids));
   for (const size_t index : lost_indexes_) {
     if (!cluster_.GetMachine(index).IsRunning()) cluster_.StartNode(index);
   }
@@ -206,6 +205,8 @@ TEST_P(RandomLostMajorityTest, RecoveryLeavesOneTreeWithAllEntriesOfTheOtherShar
   repartitioner.reset();
   StopWorkload();
   ExpectOneTreeWith(expected_entries);
+  // During a handover, neither shard has the partition.
+  EXPECT_TRUE(std::ranges::includes(CollectFileIds(), expected_file_ids));
   ExpectTreeCanBeRemoved();
 }
 
