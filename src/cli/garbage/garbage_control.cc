@@ -125,11 +125,17 @@ Status ConfigureGarbageQueues(Session& session, bool enabled, std::optional<uint
   return ReplaceGarbageSettings(session, settings);
 }
 
-// A shard that is added later gets the settings with its first partition.
+// A shard that is added later gets the settings with its first partition. A delayed request must
+// not reach it before, since a later command may have used the same version.
 Status ReplaceGarbageSettings(Session& session, const pb::GarbageSettings& settings) {
   pb::GarbageRequest request;
   *request.mutable_command()->mutable_configure() = settings;
-  const Result<GarbageReplies> replies = SendUntilAnswered(session, request);
+  Result<GarbageReplies> replies = GarbageReplies();
+  do {
+    RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+    request.set_max_shard_count(queues.size());
+    replies = SendUntilAnswered(session, request);
+  } while (replies.code() == ErrorCode::kVersionMismatch);
   RIDGEWAY_RETURN_IF_ERROR(
       AddContext("some shards may lack the new settings, so repeat the command", replies.status()));
   for (const pb::GarbageReply& reply : *replies) {

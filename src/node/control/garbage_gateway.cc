@@ -172,6 +172,10 @@ void GarbageGateway::ForwardRequest(const pb::GarbageRequest& request, Callback 
     return done(MakeArgumentError("the request has {} bytes; the limit is {}",
                                   request.ByteSizeLong(), kMaxRequestBytes));
   }
+  if (request.max_shard_count() != 0 && shard_count > request.max_shard_count()) {
+    return done(
+        Status(ErrorCode::kVersionMismatch, "a shard was added after the request was sent"));
+  }
   const ShardId first = std::max(request.shard(), kFirstShard);
   if (first > shard_count) return done(MakeUnknownShardError(first));
   std::vector<pb::GarbageRequest> requests;

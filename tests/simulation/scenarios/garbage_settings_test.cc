@@ -29,6 +29,17 @@ TEST_F(GarbageScenarioTest, LoweredDelayCountsFromTheRelease) {
   EXPECT_THAT(DrainGarbage(), ElementsAre(1, 2));
 }
 
+TEST_F(GarbageScenarioTest, SettingsFromBeforeAShardWasAddedAreRefused) {
+  pb::ControlRequest request;
+  request.mutable_garbage()->set_max_shard_count(Scenario::kShardCount - 1);
+  request.mutable_garbage()->mutable_command()->mutable_configure()->set_version(version_ + 1);
+  EXPECT_EQ(test_.Wait(test_.StartControl(request)), ErrorCode::kVersionMismatch);
+  EXPECT_TRUE(test_.FindLeaderState(Scenario::kShardCount)
+                  ->name_space.store()
+                  .garbage_queue()
+                  .is_enabled());
+}
+
 // The parameter is whether the queue is enabled while the write runs.
 class SettingsOrderTest : public GarbageScenarioTest, public testing::WithParamInterface<bool> {
  protected:
