@@ -53,9 +53,6 @@ class ClusterMap {
 
   // That of ClusterLabel. A recovery of the controller raises it above those of lost maps too.
   uint64_t GetClusterIncarnation() const;
-  uint64_t GetFirstIncarnation(ShardId shard) const {
-    return GetLastRecoveryBefore(shard).incarnation();
-  }
 
   // Returns no routes, at version 0, for a shard that has reported none.
   const ShardRoutes& GetShardRoutes(ShardId shard) const;

@@ -16,6 +16,8 @@ struct ControllerContext {
   EventLoop& loop;
   const ClusterTime& time;
   PartitionExecutor& executor;
+  raft::GroupCaller& caller;
+  const ClusterView& view;  // The node's copy of the routes.
   pb::ClusterIdentity cluster;
 
   // How long a node stays down before its replicas are replaced.

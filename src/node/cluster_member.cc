@@ -84,6 +84,8 @@ ControllerContext ClusterMember::CreateControllerContext() {
   return {.loop = runtime_.loop,
           .time = clock_,
           .executor = executor_,
+          .caller = caller_,
+          .view = copy_,
           .cluster = identity_.cluster(),
           .replacement_delay = options_.replacement_delay,
           .initial_map = CreateInitialMap(identity_, options_),
@@ -287,7 +289,7 @@ void ClusterMember::PublishLabel() const {
   if (!options_.on_label_changed) return;
   ClusterLabel label{.cluster_id = identity_.cluster().id(),
                      .restored_cluster_id = copy_.map().settings().restored_cluster_id()};
-  for (const auto& [id, node] : copy_.map().nodes()) label.incarnation += node.is_revoked() ? 1 : 0;
+  label.incarnation = copy_.map().GetClusterIncarnation();
   options_.on_label_changed(label);
 }
 

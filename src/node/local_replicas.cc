@@ -31,10 +31,11 @@ void AddMetrics(const ReplicaMetrics& metrics, ReplicaMetrics& total) {
   total.write_latency += metrics.write_latency;
 }
 
-std::string EncodeFirstCommand(uint64_t incarnation) {
-  if (incarnation == 0) return {};
+std::string EncodeFirstCommand(const pb::SkippedIds& recovery) {
+  if (recovery.incarnation() == 0) return {};
   pb::ShardCommand command;
-  command.mutable_begin_recovery()->set_incarnation(incarnation);
+  command.mutable_begin_recovery()->set_incarnation(recovery.incarnation());
+  command.mutable_begin_recovery()->set_controller_recovery_time_s(recovery.time_s());
   command.mutable_begin_recovery()->set_is_new_shard(true);
   return EncodeCommandEntry(command);
 }
@@ -124,8 +125,9 @@ void LocalReplicas::BootstrapIfNew(const pb::GroupRecord& record) {
   }
   std::vector<NodeId> voters(record.target_voters().begin(), record.target_voters().end());
   absl::c_rotate(voters, absl::c_find(voters, record.preferred_leader()));
-  const uint64_t incarnation = dependencies_.map.GetFirstIncarnation(record.id());
-  host_->BootstrapGroup(record.id(), voters, {incarnation, EncodeFirstCommand(incarnation)});
+  const pb::SkippedIds recovery = dependencies_.map.GetLastRecoveryBefore(record.id());
+  host_->BootstrapGroup(record.id(), voters,
+                        {recovery.incarnation(), EncodeFirstCommand(recovery)});
 }
 
 raft::StateMachine& LocalReplicas::CreateStateMachine(GroupId id, raft::Group& group) {
