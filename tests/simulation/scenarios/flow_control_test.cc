@@ -156,7 +156,7 @@ TEST_F(FlowControlTest, NewWritesOvertakeABacklog) {
   const Summary normal = load.Summarize(load.OfferRequests(write, 1000, 1s));
   test_.simulator().GetNetwork().Isolate(backlog.address());
   const TimePoint isolated_at = backlog.OfferRequests(write, 60'000, 1s);
-  test_.simulator().RunFor(1s);
+  load.OfferRequests(write, 1000, 1s);  // After an idle period, clients first confirm their routes.
   test_.simulator().GetNetwork().Heal();
   EXPECT_LT(load.Summarize(load.OfferRequests(write, 1000, 3s)).p99_ms, 2 * normal.p99_ms);
   EXPECT_EQ(backlog.Summarize(isolated_at).failed_count, 0);
