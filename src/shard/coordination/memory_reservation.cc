@@ -71,7 +71,7 @@ bool TryReserveWriteMemory(const ShardContext& context, const Request& request,
   const EntryTree& tree = context.state.name_space.tree();
   if (tree.HasCopy() &&
       tree.GetPinnedBytes() + unapplied_count * kTypicalPageBytes > context.node.max_pinned_bytes) {
-    RIDGEWAY_COVER("shard.write_waits_for_pinned_pages");
+    RIDGEWAY_COVER("memory.write_waits_for_pinned_pages");
     return false;
   }
   MemoryBudget& budget = context.node.memory_budget;
