@@ -127,10 +127,18 @@ TEST_P(UnreachableLeaderTest, HandsOverIfRepliesAreLost) {
 INSTANTIATE_TEST_SUITE_P(, UnreachableLeaderTest, testing::Values(1, 200));
 
 TEST_F(LeaderHandoverTest, OverloadCausesNoForwarding) {
-  OpenLoopLoad load(test_, 1000);
+  for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+    test_.MkdirOnShard(fmt::format("/{}", shard), shard);
+  }
+  const auto create_on_any_shard = [this](AsyncClient& client, const auto& done) {
+    const uint64_t shard = test_.simulator().GetRandom().GenerateBetween(1, Scenario::kShardCount);
+    client.Create(fmt::format("/{}/{}", shard, ++file_count_), {},
+                  [done](const auto& result) { done(result.ok()); });
+  };
+  OpenLoopLoad load(test_, 3000);
   test_.simulator().GetCpuCosts() = {.client_frame = 45us, .client_reply = 145us, .byte = 50ns};
   const uint64_t initial_count = GetCoverageCounts().at("node.forwards_writes");
-  EXPECT_GT(OfferCreates(load, 30'000, 2s).max_ms, 1000);
+  EXPECT_GT(load.Summarize(load.OfferRequests(create_on_any_shard, 50'000, 2s)).max_ms, 1000);
   EXPECT_EQ(GetCoverageCounts().at("node.forwards_writes"), initial_count);
 }
 

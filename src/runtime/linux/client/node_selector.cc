@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kProbeTimeout = 200ms;
 // The referring node is known to respond, so the nodes that it names get only a few times as long.
 constexpr Duration kMinReferralTimeout = 5ms;
+// The probes of a burst end before its handshakes load any node, so a small lead must not decide.
+// The preferred node may take three times as long as another, but at most this much longer.
+constexpr Duration kMaxPreferenceDelay = 50ms;
 
 }  // namespace
 
@@ -23,6 +26,8 @@ NodeSelector::NodeSelector(LinuxEventLoop& loop, std::span<const Address> nodes,
 void NodeSelector::StartProbes(std::span<const Address> nodes, Address fallback_node,
                                Duration timeout) {
   fallback_node_ = fallback_node;
+  preferred_node_ = nodes.front();
+  started_at_ = loop_.Now();
   probes_.clear();
   failed_count_ = 0;
   for (const Address& node : nodes) {
@@ -40,6 +45,7 @@ void NodeSelector::Probe::OnConnected(Descriptor connected) {
       selector.loop_.Watch(socket.get(), EPOLLIN, this).ok()) {
     return;
   }
+  if (selector.preferred_node_ == node) selector.preferred_node_.reset();
   if (++selector.failed_count_ == selector.probes_.size()) {
     selector.Finish(selector.fallback_node_);
   }
@@ -47,11 +53,16 @@ void NodeSelector::Probe::OnConnected(Descriptor connected) {
 
 void NodeSelector::Probe::OnReady(uint32_t /*events*/) {
   Referral referral;
-  if (recv(socket.get(), &referral, sizeof(referral), 0) != sizeof(referral) ||
-      std::exchange(selector.is_referred_, true) || referral.front() == node) {
-    return selector.Finish(node);
-  }
   const Duration elapsed = selector.loop_.Now() - selector.started_at_;
+  if (recv(socket.get(), &referral, sizeof(referral), 0) != sizeof(referral) ||
+      std::exchange(selector.is_referred_, true)) {
+    if (selector.preferred_node_.value_or(node) == node) return selector.Finish(node);
+    selector.loop_.Unwatch(socket.get());
+    socket = {};
+    return selector.timer_.Start(std::min(2 * elapsed, kMaxPreferenceDelay),
+                                 [this] { selector.Finish(node); });
+  }
+  if (referral.front() == node) return selector.Finish(node);
   selector.StartProbes(referral, node, std::clamp(4 * elapsed, kMinReferralTimeout, kProbeTimeout));
 }
 

@@ -8,15 +8,16 @@
 
 namespace ridgeway {
 
-// Finds the most responsive of a few nodes, at a tenth of the cost of a handshake. The kernel of a
+// Finds a responsive one of a few nodes, at a tenth of the cost of a handshake. The kernel of a
 // paused node still accepts a connection, but only a running process closes one that is empty.
 // If that node sends a Referral, the selection is repeated once among the nodes in it, so the seeds
 // of a cluster make no more handshakes than its other nodes. Destroying the selector cancels the
 // callback.
 class NodeSelector {
  public:
-  // Gets the first node that closes its connection, or else the referring node or the first of
-  // `nodes`. Runs once, never from the constructor, and may destroy the selector.
+  // Gets the first of `nodes` or of the referral, unless another closes its connection much sooner.
+  // Without any answer to a referral, gets the referring node. Runs once, never from the
+  // constructor, and may destroy the selector.
   using Callback = absl::AnyInvocable<void(const Address& node)>;
 
   // `nodes` is not empty.
@@ -40,8 +41,9 @@ class NodeSelector {
 
   LinuxEventLoop& loop_;
   Callback callback_;
-  const TimePoint started_at_ = loop_.Now();
+  TimePoint started_at_;  // Of `probes_`.
   std::list<Probe> probes_;
+  std::optional<Address> preferred_node_;  // Absent once its probe has failed.
   Address fallback_node_;
   bool is_referred_ = false;
   size_t failed_count_ = 0;
