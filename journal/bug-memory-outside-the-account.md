@@ -16,10 +16,36 @@ Found by the overload tester, a model.
 The tester's script for the restart removes its trees to the trash, and waits for a purge by size, which no longer happens. With permanent
 removals it peaks at 195 of 256 MiB.
 
+## The second fix
+
+Testers, all models, had shown four more ways. The list in `memory-bounds.md` and a random test, `tests/cluster/test_memory_limit.py`, found the rest.
+That test reached 154 of 128 MiB within 10 s before these fixes.
+
+| How it showed | Fix | Cost |
+| --- | --- | --- |
+| Random updates during a snapshot: 292 of 256 MiB | Pinned pages are counted exactly. A leader admits no write above their limit, and no replica applies one | Writes wait for a snapshot. Copies end from 92% instead of 95%, so backups of full nodes fail sooner |
+| A nearly full follower returned from a pause | It is suspended, and keeps the entries only on disk | It serves no reads, and its log is not compacted |
+| A long path above 2,700 partitions: 187 of 128 MiB | The cluster map has each node's spare memory, and the rename reserves from the smallest | `no_space` |
+| Updates to wider locations: 160 of 128 MiB. Wider sizes and times, and names of equal length, did the same | Two new flags of the write batch | `no_space` from 85% and 91% |
+| `admin check` and a quota's count took 72 and 35 MiB for 500,000 subdirectories | Slices, and passes over ranges of directory keys | A check scans the tree at least once more |
+| A snapshot transfer from a full node never ended under updates | The attempt after an abort sends the snapshot file | It reads the leader's disk |
+| Random test: jemalloc kept up to 40 MiB of freed pages | Within 64 MiB of the limit, it returns them at once | System calls; not measured |
+| Random test: an urgent snapshot's writes of 4 MiB took over 10 MiB of buffers | These, Raft's buffers and the request queues follow the limit | Smaller queues below 2 GiB |
+| Random test: a received snapshot was loaded while a background thread still freed the old state | The load waits, and the replica drops its cuts | Milliseconds |
+| By the code: a node that passed 85% while it loaded a snapshot took the other states for its capacity, which would purge its trash | The capacity is not set during a load | None |
+
+The tests are `follower_memory_test.cc`, `memory_limit_test.cc` and `pinned_pages_test.cc` in `tests/simulation/scenarios`, `tests/unit/node/memory_account_test.cc`,
+and `test_wider_locations.py` and `test_wide_directory_memory.py` in `tests/cluster`.
+
+### Wrong guesses
+
+- The first fix held that pinned pages cannot be bounded, because a signal to the leaders comes too late. No signal is needed: a replica can stop applying.
+- A follower that merely stops applying also stops acknowledging. After one more fault, its shard could not commit the deletes that would relieve it.
+- A suspended follower may have the longest log of those that are left. So after 3 s in which a reachable peer has no leader either, it applies that log regardless.
+- A replay's first allowance was computed before its snapshot had loaded, so a restarted follower reached 121%.
+- The minimum for routes was a fraction of the leader's own limit, which let a large leader overflow a small node.
+
 ## What stays open
 
-`tests/simulation/scenarios/known_issues_memory_test.cc` shows each. No fix was tried for the last two.
-
-- A node that is nearly full, but not full, when it pauses can still be outgrown. Keeping every silent node's budget would let one dead node stop creates.
-- Random updates duplicate the pages that a snapshot pins. They can copy most of a tree between two samples, so a signal to the leaders would come too late.
-- Long route prefixes are stored in full, in each copy of the cluster map.
+- The rows in bold of `memory-bounds.md`, and the suspended follower that must lead.
+- `bug-backup-with-full-trash.md` and `bug-garbage-escapes-quotas.md`.

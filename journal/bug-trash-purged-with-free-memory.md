@@ -38,10 +38,18 @@ paths, so removals outran it.
 
 A tester of the fixes, a model, found that any garbage delay made the trash of wide files look useless to purge, so creates failed until it expired.
 A short delay now counts as prompt. With a long one, enough trees are purged to cover the need once their locations are collected.
-Creates still fail during that delay. Only a purge ahead of the need would prevent it, and that is the forecast which this fix removed.
-`CreateSucceedsDuringALongDelay` is expected to fail, and the tester's script with a delay of 10 s still fails 3 of 150 steps.
 
-A tree with a part on an unavailable shard was selected again and again. It is now skipped after 3 s.
+Creates still failed during that delay. Now the queued locations may take 4% of the limit above the threshold for creates. The measured shortage
+starts the purge as before, so nothing is purged or delivered earlier. That memory was meant for pinned pages, which now have a bound of their own.
+
+The rest is inherent. The trash may be purged only when the node is full. From then on each purged location must stay for the delay, since a reader may have
+looked it up in the trash just before. So during one delay no location's memory is freed, and creates at a rate R need R times the delay beyond a full node.
+No reserve covers every delay. Only a purge on a forecast, or a queue on disk, would. Beyond the reserve, the error and `status` name the delay
+(`ErrorAndStatusNameALongDelay`).
+
+A tree with a part on an unavailable shard was selected again and again. It is now skipped after 3 s. If no other tree was left, the creates of healthy
+shards waited for its purge until their timeout, and a snapshot waited for ever. After 10 s without progress they no longer wait. The trash of a
+shard without a majority itself must stay: it is replicated state, and the missing replicas may have restored the tree.
 
 ## Test
 

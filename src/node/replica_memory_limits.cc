@@ -12,7 +12,7 @@ namespace {
 constexpr double kPinnedCeilingFraction = 0.92;
 // A small node also keeps kMinFreeBytes for its buffers, down to this ceiling.
 constexpr double kMinPinnedCeilingFraction = 0.88;
-constexpr double kMinFreeBytes = 16 << 20;
+constexpr double kMinFreeBytes = 28 << 20;
 constexpr double kMinPinnedFraction = 0.01;
 constexpr double kPinnedReserveFraction = 0.01;
 // One replica may exhaust the headroom of the states. This lets the others apply their deletes.

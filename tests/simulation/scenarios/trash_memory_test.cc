@@ -1,5 +1,7 @@
 // The trash is purged early only when its memory is needed, and then it blocks nothing.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/coverage.h"
 #include "shard/trash/trash_index.h"
 #include "simulation/scenarios/trash_fixture.h"
@@ -19,12 +21,16 @@ struct ResidentSizes {
     ClusterMember* node = cluster == nullptr ? nullptr : cluster->FindMember(index);
     if (node == nullptr) return byte_count;
     for (const auto& [id, member] : node->replicas().members()) {
-      if (member->replica != nullptr) byte_count += member->replica->state().GetBytes();
+      if (member->replica == nullptr) continue;
+      const ShardState& state = member->replica->state();
+      byte_count +=
+          state.GetBytes() + (counts_pinned_pages ? state.name_space.tree().GetPinnedBytes() : 0);
     }
     return byte_count;
   }
 
   SimulatedCluster* cluster = nullptr;
+  bool counts_pinned_pages = false;
   uint64_t extra_bytes = 0;
   std::array<uint64_t, Scenario::kShardCount> extra_bytes_by_node{};
 };
@@ -233,8 +239,7 @@ TEST_F(TrashMemoryTest, CreateDoesNotWaitForATreeThatCannotBePurged) {
 // Almost all memory of these trees is locations, which stay in the garbage queue for its delay.
 class DelayedGarbageTest : public TrashMemoryTest {
  protected:
-  // Leaves the nodes of the first shard full.
-  void FillNodes(Duration delay) {
+  void EnableQueue(Duration delay) {
     pb::ControlRequest request;
     pb::GarbageSettings& settings =
         *request.mutable_garbage()->mutable_command()->mutable_configure();
@@ -242,6 +247,11 @@ class DelayedGarbageTest : public TrashMemoryTest {
     settings.set_enabled(true);
     settings.set_delay_s(delay / 1s);
     ASSERT_EQ(test_.Wait(test_.StartControl(request)), kOk);
+  }
+
+  // Leaves the nodes of the first shard full.
+  void FillNodes(Duration delay) {
+    EnableQueue(delay);
     for (int index = 0; index < 6; ++index) TrashLargeTree("/tree", 150);
     extra_bytes = kLimitBytes * 86 / 100 - MeasureFullestNode();
   }
@@ -303,6 +313,57 @@ TEST_F(DelayedGarbageTest, ErrorAndStatusNameALongDelay) {
                               testing::Contains(testing::HasSubstr("garbage delay")));
       },
       5s));
+}
+
+// A known issue: no quota counts the garbage queue.
+TEST_F(DelayedGarbageTest, QuotaLimitsTheQueuedLocations) {
+  EnableQueue(24h);
+  extra_bytes = kLimitBytes * 7 / 10;
+  test_.Mkdir("/team");
+  test_.Create("/team/file");
+  ASSERT_EQ(test_.Wait(test_.StartOnLoop([](AsyncClient& client, auto done) {
+    client.SetQuota("/team", {.entry_count = 10},
+                    [done](const auto& quota) { done(quota.code()); });
+  })),
+            kOk);
+  ErrorCode code = kOk;
+  for (int count = 0; count < 500 && code == kOk; ++count) {
+    std::vector<Location> locations;
+    while (locations.size() < 1000)
+      locations.push_back({1, test_.simulator().GetRandom().Generate()});
+    code = test_.Wait(test_.StartOnLoop([&](AsyncClient& client, auto done) {
+      client.Update("/team/file", {.locations = locations},
+                    [done](const auto& entry) { done(entry.code()); });
+    }));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(test_.Wait(test_.StartCreate("/other")), kOk), "StartCreate");
+}
+
+// A known issue: a cut pins the purged trees, and a full trash leaves little memory for them.
+TEST_F(TrashMemoryTest, BackupSurvivesPurgesOfAFullTrash) {
+  counts_pinned_pages = true;
+  extra_bytes = kLimitBytes * 6 / 10;
+  for (int index = 0; index < 10; ++index) TrashLargeTree("/tree", 100);
+  pb::ControlRequest request;
+  request.mutable_relay()->set_shard(kFirstShard);
+  request.mutable_relay()->mutable_request()->mutable_begin_cut()->set_shard_count(
+      Scenario::kShardCount);
+  ASSERT_EQ(cluster->Control(request)->relay().error(), 0);
+  pb::CutRequest keep_alive;
+  keep_alive.set_cut_id(test_.FindLeaderState(kFirstShard)->last_intent_id);
+  const auto count_cuts = [&] {
+    int cut_count = 0;
+    for (size_t index = 0; index < cluster->GetNodeCount(); ++index) {
+      Replica* replica = cluster->FindMember(index)->replicas().FindReplica(kFirstShard);
+      if (replica == nullptr) continue;
+      replica->HandleCutRequest(keep_alive,
+                                [&](const auto& reply) { cut_count += reply.ok() ? 1 : 0; });
+    }
+    return cut_count;
+  };
+  ASSERT_GT(count_cuts(), 0);
+  for (int index = 0; index < 8 && count_cuts() > 0; ++index) TrashLargeTree("/tree", 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_cuts(), 0), "count_cuts");
 }
 
 // Each removal adds one directory for each component of its path.
