@@ -9,7 +9,7 @@ live entries, which nothing can purge, and mixed them with the real ones.
 
 **Fix.** The live entries and their quotas come first. The trees follow oldest first, in batches of an eighth of the backup, and
 each batch moves to the trash before the next. After `no_space`, the complete trees move there and the others are tried again. If
-none is complete, the restore fails and says how to go on, but clients may follow it.
+none is complete, the restore fails and says how to go on.
 
 **Other options.** Newest first would let the cluster purge the newest trees for older ones. Dropping the trees that do not fit
 would free data without the operator.
@@ -17,3 +17,7 @@ would free data without the operator.
 **Test.** `test_restore_of_trash.py`.
 
 **Cost.** A restore reads the backup once more for each batch: once for a small trash, and at most eight times.
+
+**Two bugs of the first version,** which a tester of the fix, a model, found. It let running clients follow a restore that lacked only trash,
+so the advised `--merge` undid their deletes. They now follow only a complete one. And a second run created the purged trees again, for which
+the cluster purged newer ones. It now skips absent trees that are older than one in the trash.

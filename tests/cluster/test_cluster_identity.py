@@ -39,9 +39,10 @@ def start_other_cluster(create_cluster):
     """Starts a 1-node cluster with the credentials of `cluster`, and returns its client.toml."""
     processes = []
 
-    def start(cluster, port):
+    def start(cluster, port, setting=""):
         node_path = cluster.directory / f"other-node-{port}.toml"
         node_path.write_text(
+            f'{setting}\n'
             f'data_directory = "other-{port}"\ncredentials_file = "credentials/node.pem"\n'
             f'listen_address = "127.0.0.1:{port}"\nmetrics_address = "127.0.0.1:{port + 1}"\n')
         run_program("ridgewayd", "--config", node_path, "--bootstrap")

@@ -3,16 +3,18 @@
 import pytest
 import ridgeway
 
-from node_processes import run_nodes
-from test_moved_nodes import set_key
+from local_cluster import wait_until
+from test_cluster_identity import can_look_up, run_command, start_other_cluster
 
-MEMORY_LIMIT_MIB = 128
+__all__ = ["start_other_cluster"]  # A fixture.
+
 LOCATIONS = [(server, 2**64 // (server + 2)) for server in range(100)]
 TRASHED_FILE_COUNT = 160_000  # Their object ids alone take 122 MiB.
 
 
 @pytest.mark.parametrize("tree_count", [1, 20])
-def test_trash_that_does_not_fit_displaces_no_live_entry(create_cluster, tmp_path, tree_count):
+def test_trash_that_does_not_fit_displaces_no_live_entry(create_cluster, start_other_cluster,
+                                                         tmp_path, tree_count):
     source = create_cluster(node_count=1)
     with ridgeway.Client(source.config_path, timeout=60) as client:
         for tree_index in range(tree_count):
@@ -24,21 +26,24 @@ def test_trash_that_does_not_fit_displaces_no_live_entry(create_cluster, tmp_pat
         client.mkdir("/live")
         client.create("/live/file")
         client.set_quota("/live", entries=10)
+    running_client = ridgeway.Client(source.config_path, timeout=3)
+    wait_until(lambda: can_look_up(running_client, "/"), "the client has reached its cluster")
     source.run("backup", tmp_path / "backup", "--timeout", 60)
-    source.stop()
+    source.kill_all_nodes()
 
-    target = create_cluster(node_count=1)
-    target.stop()
-    set_key(target.get_node_directory(1) / "node.toml", "memory_limit_mib", MEMORY_LIMIT_MIB)
-    with run_nodes(target, 1), ridgeway.Client(target.config_path, timeout=60) as client:
-        result = target.run("restore", tmp_path / "backup", "--timeout", 60,
-                            expected_status=int(tree_count == 1))
-        assert client.lookup("/live/file") and client.get_quota("/live")
-        if tree_count == 1:
-            assert "the backup's trash does not fit" in result.stderr
-            return
-        trash_ids = {tree.path: tree.id for tree in client.list_trash()}
-        assert "/step-0" not in trash_ids
-        client.restore_trash(trash_ids[f"/step-{tree_count - 1}"], "/newest")
-        assert client.get_disk_usage("/newest").file_count == TRASHED_FILE_COUNT // tree_count
-        assert client.get_quota("/newest")
+    config_path = start_other_cluster(source, source.base_port, "memory_limit_mib = 128")
+    restore = ["restore", tmp_path / "backup", "--timeout", 60]
+    result = run_command(config_path, *restore, expected_status=int(tree_count == 1))
+    client = ridgeway.Client(config_path, timeout=60)
+    assert client.lookup("/live/file") and client.get_quota("/live")
+    if tree_count == 1:
+        assert "the backup's trash does not fit" in result.stderr
+        assert not any(can_look_up(running_client, "/live/file") for _ in range(4))
+        return
+    trash_ids = {tree.path: tree.id for tree in client.list_trash()}
+    assert "/step-0" not in trash_ids
+    run_command(config_path, *restore, "--merge")
+    assert {tree.id for tree in client.list_trash()} <= set(trash_ids.values())
+    client.restore_trash(trash_ids[f"/step-{tree_count - 1}"], "/newest")
+    assert client.get_disk_usage("/newest").file_count == TRASHED_FILE_COUNT // tree_count
+    assert client.get_quota("/newest")

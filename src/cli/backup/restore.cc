@@ -113,20 +113,15 @@ Status RecordRestoreEvent(Session& session, std::string_view file_path, const Re
   return session.SendRequest(request).status();
 }
 
-struct RestoreProgress {
-  std::atomic<bool> has_unknown_outcome = false;
-  bool has_all_live_entries = false;
-};
-
 Status CreateEntries(Session& session, const BackupReader& backup, const RestoreScope& scope,
                      TrashStaging& trash, RestoredLocations& locations, ImportOptions options,
-                     RestoreProgress& progress) {
+                     std::atomic<bool>& has_unknown_outcome) {
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
   options.on_create_result = [&](const EntryRecord& record, ErrorCode code) {
     const bool exists = code == ErrorCode::kOk || code == ErrorCode::kExists;
     if (exists) locations.MarkCreated(record);
-    if (code == ErrorCode::kOutcomeUnknown) progress.has_unknown_outcome = true;
+    if (code == ErrorCode::kOutcomeUnknown) has_unknown_outcome = true;
     if (!exists) trash.AddMissingFile(record.path);
   };
   Status skipped_entry_status;  // With --keep-going.
@@ -143,7 +138,6 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
     return Status();
   };
   RIDGEWAY_RETURN_IF_ERROR(import_scope({.path = scope.path, .destination = scope.destination}));
-  progress.has_all_live_entries = skipped_entry_status.ok();
   RIDGEWAY_RETURN_IF_ERROR(trash.RestoreTrees(session, [&](std::set<std::string> ids) {
     return import_scope(
         {.trash_staging_path = scope.trash_staging_path, .selected_tree_ids = std::move(ids)});
@@ -181,28 +175,26 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
       may_deliver ? locations.ObserveNamespace(session)
                   : ReportTrashedCopy(*client, scope, verified_source->skipped_trees()));
 
-  RestoreProgress progress;
+  std::atomic<bool> has_unknown_outcome = false;
   const auto restore_entries = [&]() -> Status {
     RIDGEWAY_RETURN_IF_ERROR(RecordRestoreEvent(session, backup.path(), scope));
     if (is_whole_backup) {
       RIDGEWAY_RETURN_IF_ERROR(RestoreClusterMetadata(session, metadata));
       RIDGEWAY_RETURN_IF_ERROR(guard.RestoreSettings());
     }
-    TrashStaging trash(scope.trash_staging_path, verified_source->GetStagedTrees());
-    return AddContext(
-        "the restore is incomplete",
-        CreateEntries(session, backup, scope, trash, locations, request.import, progress));
+    TrashStaging trash(scope.trash_staging_path, verified_source->GetStagedTrees(),
+                       verified_source->skipped_trees());
+    return AddContext("the restore is incomplete",
+                      CreateEntries(session, backup, scope, trash, locations, request.import,
+                                    has_unknown_outcome));
   };
-  const Status status = guard.CreateFiles(
+  RIDGEWAY_RETURN_IF_ERROR(guard.CreateFiles(
       scope.path, [&](const Location& location) { return locations.IsRestored(location); },
       restore_entries, [&](const Location& location) { return locations.IsCreated(location); },
-      progress.has_unknown_outcome);
-  const bool lacks_only_trash =
-      progress.has_all_live_entries && status.code() == ErrorCode::kNoSpace;
-  if (is_whole_backup && !is_same_cluster && (status.ok() || lacks_only_trash)) {
+      has_unknown_outcome));
+  if (is_whole_backup && !is_same_cluster) {
     RIDGEWAY_RETURN_IF_ERROR(CompleteRestore(session, metadata));
   }
-  RIDGEWAY_RETURN_IF_ERROR(status);
   return counts;
 }
 

@@ -12,6 +12,14 @@
 
 namespace ridgeway {
 
+TrashStaging::TrashStaging(std::string path, std::vector<StagedTree> trees,
+                           const TrashedTreeKeys& completed_trees)
+    : path_(std::move(path)), trees_(std::move(trees)) {
+  for (const auto& [former_path, removed_at_ns] : completed_trees) {
+    last_completed_removal_ns_ = std::max(last_completed_removal_ns_, removed_at_ns);
+  }
+}
+
 Status TrashStaging::SpreadOverShards(Session& session) const {
   constexpr int kMaxFragmentCount = 64;
   if (trees_.size() < 2) return Status();
@@ -35,9 +43,28 @@ void TrashStaging::AddMissingFile(std::string_view file_path) {
   incomplete_tree_ids_.emplace(relative_path.substr(0, relative_path.find('/')));
 }
 
-bool TrashStaging::HasAllEntries(Client& client, const StagedTree& tree) const {
+Result<uint64_t> TrashStaging::CountEntries(Client& client, const StagedTree& tree) const {
   const Result<DiskUsage> usage = client.GetDiskUsage(JoinPath(path_, tree.id));
-  return usage.ok() && 1 + usage->file_count + usage->directory_count == tree.entry_count;
+  if (usage.code() == ErrorCode::kNotFound) return uint64_t{0};
+  RIDGEWAY_RETURN_IF_ERROR(usage.status());
+  return 1 + usage->file_count + usage->directory_count;
+}
+
+Status TrashStaging::SkipPurgedTrees(Client& client) {
+  std::vector<StagedTree> trees;
+  for (StagedTree& tree : trees_) {
+    if (tree.removed_at_ns < last_completed_removal_ns_) {
+      RIDGEWAY_ASSIGN_OR_RETURN(entry_count, CountEntries(client, tree));
+      if (entry_count == 0) continue;
+    }
+    trees.push_back(std::move(tree));
+  }
+  if (trees.size() < trees_.size()) {
+    PrintMessage(fmt::format("skipping {} trees that have left the trash since an earlier restore",
+                             trees_.size() - trees.size()));
+  }
+  trees_ = std::move(trees);
+  return Status();
 }
 
 Status TrashStaging::MoveTreesToTrash(Session& session,
@@ -66,19 +93,24 @@ Status TrashStaging::RestoreBatch(Session& session, std::vector<StagedTree> tree
     const Status status = create_trees(std::move(ids));
     if (status.code() != ErrorCode::kNoSpace) RIDGEWAY_RETURN_IF_ERROR(status);
     std::vector<StagedTree> complete_trees;
-    std::erase_if(trees, [&](const StagedTree& tree) {
+    bool has_absent_tree = false;
+    for (StagedTree& tree : std::exchange(trees, {})) {
+      RIDGEWAY_ASSIGN_OR_RETURN(entry_count, status.ok() ? Result<uint64_t>(tree.entry_count)
+                                                         : CountEntries(*client, tree));
+      has_absent_tree |= entry_count == 0;
       const bool is_complete =
-          !incomplete_tree_ids_.contains(tree.id) && (status.ok() || HasAllEntries(*client, tree));
-      if (is_complete) complete_trees.push_back(tree);
-      return is_complete;
-    });
+          entry_count == tree.entry_count && !incomplete_tree_ids_.contains(tree.id);
+      (is_complete && !has_absent_tree ? complete_trees : trees).push_back(std::move(tree));
+    }
     if (status.ok()) return MoveTreesToTrash(session, complete_trees);
     if (complete_trees.empty()) {
-      return AddContext(fmt::format("the live entries are restored, but the backup's trash does "
-                                    "not fit; add nodes and run the restore again with --merge, or "
-                                    "give the rest up with 'ridgeway rm -r --permanent {}'",
-                                    path_),
-                        status);
+      return AddContext(
+          fmt::format(
+              "the live entries are restored, but the backup's trash does not fit; add nodes and "
+              "run the restore again with --merge before any client uses the cluster, or give the "
+              "rest up with 'ridgeway rm -r --permanent {}' and restart the clients",
+              path_),
+          status);
     }
     // In the trash, they can make room for the others.
     RIDGEWAY_RETURN_IF_ERROR(MoveTreesToTrash(session, complete_trees));
@@ -89,6 +121,8 @@ Status TrashStaging::RestoreBatch(Session& session, std::vector<StagedTree> tree
 Status TrashStaging::RestoreTrees(Session& session, TreeCreator create_trees) {
   constexpr double kBatchFraction = 1.0 / 8;  // Each batch reads the backup again.
   if (path_.empty()) return Status();
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  RIDGEWAY_RETURN_IF_ERROR(SkipPurgedTrees(*client));
   RIDGEWAY_RETURN_IF_ERROR(SpreadOverShards(session));
   std::ranges::stable_sort(trees_, {}, &StagedTree::removed_at_ns);
   for (auto next = trees_.begin(); next != trees_.end();) {
@@ -104,7 +138,6 @@ Status TrashStaging::RestoreTrees(Session& session, TreeCreator create_trees) {
                               "restore with --merge completes them",
                               incomplete_tree_ids_.size(), QuoteText(path_)));
   }
-  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   const Status status = client->Rmdir(path_);
   return status.code() == ErrorCode::kNotFound ? Status() : status;
 }

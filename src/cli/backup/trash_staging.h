@@ -19,8 +19,9 @@ class TrashStaging {
   using TreeCreator = absl::FunctionRef<Status(std::set<std::string> ids)>;
 
   // With an empty `path`, the restore omits the trash, and `trees` is empty.
-  TrashStaging(std::string path, std::vector<StagedTree> trees)
-      : path_(std::move(path)), trees_(std::move(trees)) {}
+  // `completed_trees` are those of the backup that an earlier attempt has left in the trash.
+  TrashStaging(std::string path, std::vector<StagedTree> trees,
+               const TrashedTreeKeys& completed_trees);
 
   // Builds the trees and moves them to the trash, in batches and oldest first. The cluster cannot
   // purge a tree before that, and the backup's trash may have taken all free memory.
@@ -36,10 +37,15 @@ class TrashStaging {
 
   Status RestoreBatch(Session& session, std::vector<StagedTree> trees, TreeCreator create_trees);
   Status MoveTreesToTrash(Session& session, const std::vector<StagedTree>& trees) const;
-  bool HasAllEntries(Client& client, const StagedTree& tree) const;
+  Result<uint64_t> CountEntries(Client& client, const StagedTree& tree) const;
+
+  // A tree moves to the trash only when all older ones have been begun. So an older one that is now
+  // absent was purged or restored, and creating it again could purge a newer one.
+  Status SkipPurgedTrees(Client& client);
 
   const std::string path_;
   std::vector<StagedTree> trees_;
+  int64_t last_completed_removal_ns_ = 0;
   std::mutex mutex_;
   std::set<std::string> incomplete_tree_ids_;
 };
