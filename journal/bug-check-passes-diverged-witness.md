@@ -11,3 +11,6 @@ Found by the second operations tester, a model.
 **Test.** `test_witness_of_a_rollback_keeps_its_log_and_is_reported`.
 
 **Cost.** None.
+
+A tester of the fix, a model, found that the controller, which has no cut, still passed. The check now takes its diverged replicas from the
+status (`test_check_fails_for_a_diverged_replica_of_the_controller`).

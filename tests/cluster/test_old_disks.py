@@ -15,7 +15,7 @@ def get_data_directory(cluster, node_number):
     return cluster.get_node_directory(node_number) / "data"
 
 
-def create_file_after_copy(cluster, copy_directory):
+def create_file_after_copy(cluster, copy_directory, earlier_commands=()):
     """Copies the files of node 2, and then creates /file without node 3. Stops all nodes."""
     with ridgeway.Client(cluster.config_path) as client:
         # The log then has a prewritten segment with space for the rest of the test.
@@ -24,10 +24,17 @@ def create_file_after_copy(cluster, copy_directory):
     cluster.kill_all_nodes()
     shutil.copytree(get_data_directory(cluster, 2), copy_directory)
     with run_nodes(cluster, 1, 2):
-        cluster.run("create", "/file", "--timeout", 60)
+        for command in (*earlier_commands, ["create", "/file"]):
+            cluster.run(*command, "--timeout", 60)
         # A heartbeat gives the follower the commit index, and the next write syncs that.
         time.sleep(0.5)
         cluster.run("create", "/next", "--timeout", 60)
+
+
+def roll_back_log(cluster, copy_directory):
+    for path in copy_directory.glob("log-*"):  # As a block-level rollback: no truncation.
+        with open(get_data_directory(cluster, 2) / path.name, "r+b") as segment_file:
+            segment_file.write(path.read_bytes())
 
 
 def get_diverged_shards(cluster):
@@ -55,9 +62,7 @@ def test_copy_that_is_restored_over_the_files_does_not_vote(create_cluster, tmp_
 def test_witness_of_a_rollback_keeps_its_log_and_is_reported(create_cluster, tmp_path):
     cluster = create_cluster()
     create_file_after_copy(cluster, tmp_path / "copy")
-    for path in (tmp_path / "copy").glob("log-*"):  # As a block-level rollback: no truncation.
-        with open(get_data_directory(cluster, 2) / path.name, "r+b") as segment_file:
-            segment_file.write(path.read_bytes())
+    roll_back_log(cluster, tmp_path / "copy")
 
     with run_nodes(cluster, 2, 3) as processes:
         cluster.run("create", "/later", "--timeout", 60)
@@ -73,3 +78,16 @@ def test_witness_of_a_rollback_keeps_its_log_and_is_reported(create_cluster, tmp
         wait_until(lambda: cluster.run("status", expected_status=None).stdout, "start of node 1")
         cluster.run("admin", "recover-shard", 0, 1, 2, 3, "--accept-data-loss")
         cluster.run("lookup", "/file", "--timeout", 60)
+
+
+def test_check_fails_for_a_diverged_replica_of_the_controller(create_cluster, tmp_path):
+    cluster = create_cluster()
+    create_file_after_copy(cluster, tmp_path / "copy", [["admin", "balancer", "off"]])
+    roll_back_log(cluster, tmp_path / "copy")
+    with run_nodes(cluster, 2, 3):
+        for state in ["off", "on"] * 10:
+            cluster.run("admin", "balancer", state, "--timeout", 60)
+        with run_nodes(cluster, 1):
+            wait_until(lambda: 0 in get_diverged_shards(cluster), "a warning about the controller")
+            result = cluster.run("admin", "check", "--timeout", 60, expected_status=1)
+            assert "the controller's replica" in result.stdout

@@ -112,6 +112,11 @@ Result<CheckOutput> CheckCluster(Session& session) {
     ReportLeakedIntents(result.report, later_result.report);
     result = std::move(later_result);
   }
+  RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
+  for (const NodeId node : status.controller().diverged_replicas()) {
+    result.report.problems.push_back(
+        fmt::format("the controller's replica on node {} has diverged from the leader's", node));
+  }
   const size_t problem_count = result.report.problems.size();
   return CheckOutput{FormatJson(result), FormatText(result),
                      problem_count == 0

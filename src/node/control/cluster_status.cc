@@ -124,6 +124,10 @@ class StatusBuilder {
     for (const NodeId id : group.replicas()) {
       const pb::NodeReport* report = FindReport(node_reports_, id);
       if (report != nullptr &&
+          absl::c_linear_search(report->replica_problems().diverged_groups(), group.id())) {
+        group.add_diverged_replicas(id);
+      }
+      if (report != nullptr &&
           (absl::c_linear_search(leader_report.lagging_voters(), id) ||
            absl::c_linear_search(report->replica_problems().unready_groups(), group.id()))) {
         group.add_lagging_replicas(id);
