@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import ridgeway
@@ -157,3 +158,22 @@ def test_listing_does_not_call_the_last_poll_exact(cluster, directory):
         quotas = map(json.loads, cluster.run("quota", "ls", "--json").stdout.splitlines())
         quota, = (item for item in quotas if item["path"] == directory)
         assert not quota["is_exact"] or quota["entry_count"] == entry_count
+
+
+def test_listing_has_the_quotas_of_migrating_directories(create_cluster):
+    cluster = create_cluster()
+    paths = [f"/{index}" for index in range(4)]
+    for path in paths:
+        cluster.run("mkdir", path)
+        cluster.run("quota", "set", path, "--entries", 10, "--timeout", 60)
+
+    def migrate_repeatedly(path):
+        for index in range(100):
+            cluster.run("admin", "migrate", path, "--to", 3 - index % 3, "--timeout", 60)
+
+    with ThreadPoolExecutor() as executor:
+        migrations = [executor.submit(migrate_repeatedly, path) for path in paths]
+        while not all(migration.done() for migration in migrations):
+            assert list(list_limits(cluster)) == paths
+    for migration in migrations:
+        migration.result()

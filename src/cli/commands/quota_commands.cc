@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "base/trash_path.h"
@@ -74,12 +75,18 @@ Status RunClear(Session& session, const QuotaArguments& arguments) {
   return session.PrintResult();
 }
 
-Status ListShardQuotas(Session& session, ShardId shard, QuotaMap& quotas) {
+// Adds to `migration_counts` those that the shard reports meanwhile.
+Status ListShardQuotas(Session& session, ShardId shard, QuotaMap& quotas,
+                       std::set<std::pair<ShardId, uint64_t>>& migration_counts) {
   pb::ControlRequest request;
   request.mutable_relay()->set_shard(shard);
   std::string& last_path = *request.mutable_relay()->mutable_request()->mutable_list_quotas_after();
   while (true) {
     RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
+    migration_counts.emplace(shard, reply.relay().migration_count());
+    for (const pb::Quota& quota : reply.relay().imported_quotas()) {
+      if (!IsTrashPath(quota.path())) quotas.try_emplace(quota.path(), ToQuota(quota));
+    }
     if (reply.relay().quotas().empty()) return Status();
     for (const pb::Quota& quota : reply.relay().quotas()) {
       if (!IsTrashPath(quota.path())) quotas[quota.path()] = ToQuota(quota);
@@ -88,13 +95,22 @@ Status ListShardQuotas(Session& session, ShardId shard, QuotaMap& quotas) {
   }
 }
 
+// A pass misses a quota that migrates to a shard that it has read. One that finds no migration
+// since the previous pass is complete.
 Status RunList(Session& session, const QuotaArguments& /*arguments*/) {
-  // Unlike the status, these replies come from all shards even if a node's map is stale.
-  RIDGEWAY_ASSIGN_OR_RETURN(replies, DescribeGarbageQueues(session));
+  constexpr int kMaxPassCount = 10;  // A large cluster always has a migration.
   QuotaMap quotas;
-  for (const pb::GarbageReply& reply : replies) {
-    RIDGEWAY_RETURN_IF_ERROR(AddContext(fmt::format("shard {}", reply.shard()),
-                                        ListShardQuotas(session, reply.shard(), quotas)));
+  std::set<std::pair<ShardId, uint64_t>> migration_counts;
+  for (int pass_count = 0; pass_count < kMaxPassCount; ++pass_count) {
+    const size_t previous_size = migration_counts.size();
+    // Unlike the status, these replies come from all shards even if a node's map is stale.
+    RIDGEWAY_ASSIGN_OR_RETURN(replies, DescribeGarbageQueues(session));
+    for (const pb::GarbageReply& reply : replies) {
+      RIDGEWAY_RETURN_IF_ERROR(
+          AddContext(fmt::format("shard {}", reply.shard()),
+                     ListShardQuotas(session, reply.shard(), quotas, migration_counts)));
+    }
+    if (migration_counts.size() == previous_size) break;
   }
   return PrintQuotas(session, quotas);
 }

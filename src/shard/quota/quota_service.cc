@@ -89,6 +89,16 @@ pb::ShardReply QuotaService::ListQuotas(const std::string& previous_path) const 
        context_.state.name_space.partitions().ListQuotas(previous_path)) {
     *reply.mutable_admin()->add_quotas() = monitor_.DescribeQuota(*partition);
   }
+  reply.mutable_admin()->set_migration_count(context_.state.counters.migrations());
+  if (!previous_path.empty()) return reply;
+  for (const auto& [id, intent] : context_.state.intents.intents()) {
+    const pb::Partition& prepared = intent.staged().prepared();
+    if (!HasLimit(prepared.quota().limits())) continue;
+    pb::Quota& quota = *reply.mutable_admin()->add_imported_quotas();
+    quota.set_path(prepared.route().prefix());
+    *quota.mutable_limits() = prepared.quota().limits();
+    *quota.mutable_usage() = prepared.quota().usage();
+  }
   return reply;
 }
 

@@ -475,6 +475,26 @@ TEST_F(QuotaTest, IdenticalConcurrentChangesDoNotRestartEachOther) {
   EXPECT_LT((test_.simulator().Now() - start_time) / 1ms, 100);
 }
 
+TEST_F(QuotaTest, QuotaIsListedBetweenItsSourceAndItsDestination) {
+  ASSERT_EQ(SetQuota("/other", {.entry_count = 100}), kOk);
+  const Future migration = test_.StartMigrate("/other", 5);
+  test_.WaitForState(5, [](const ShardState& state) {
+    return !state.intents.imports().empty() && state.intents.imports()[0]->staged().has_prepared();
+  });
+  test_.BlockCallsTo(5);
+  test_.WaitForState(4, [](const ShardState& state) { return state.counters.migrations() > 0; });
+  pb::ControlRequest request;
+  request.mutable_relay()->mutable_request()->set_list_quotas_after("");
+  request.mutable_relay()->set_shard(4);
+  EXPECT_EQ(test_.cluster().Control(request)->relay().migration_count(), 1);
+  request.mutable_relay()->set_shard(5);
+  const auto reply = test_.cluster().ControlAt(test_.GetLeaderIndex(5), request, 1s);
+  test_.UnblockCalls();
+  ASSERT_EQ(reply->relay().imported_quotas_size(), 1) << reply->ShortDebugString();
+  EXPECT_EQ(reply->relay().imported_quotas(0).path(), "/other");
+  EXPECT_EQ(test_.Wait(migration), kOk);
+}
+
 TEST_F(QuotaTest, DeposedLeaderListsNoObsoleteUsage) {
   ASSERT_EQ(SetQuota("/other", {.entry_count = 100}), kOk);
   pb::ControlRequest request;
