@@ -24,3 +24,5 @@ do, a write that could belong to two is refused, and `end_transaction` raises if
 use leaves the transaction at its commit, and fails at its rollback. Nesting the `with` block inside `start_transaction` was
 rejected: after one transaction that is never ended, no later block would commit. Tests: `test_fsspec_wrapped_writers.py`.
 The tester's script now stops at that refusal, which its report names as a safe result.
+A reviewer, a model, showed that tasks still shared one stack of blocks if their event loop ran inside a transaction. Each now has its own, and
+hands its files to the outer one.

@@ -64,7 +64,7 @@ class Transaction(fsspec.transaction.Transaction):
         self._superseded_owners: set[_Owner] = set()
 
     def __enter__(self) -> Transaction:
-        owner = self._find_own_owner()
+        owner = _get_current_owner()
         pending = self._pending.get(owner)
         if pending is None or not pending.first_file_indexes:
             self.start()
@@ -84,18 +84,14 @@ class Transaction(fsspec.transaction.Transaction):
         while exception_type is not None and len(pending.files) > first_file_index:
             pending.files.pop()[0].end_transaction(commits=False, is_owner=False)
 
-    def _find_own_owner(self) -> _Owner:
+    def _find_owner(self) -> _Owner:
         """A task is inside the transaction in which its event loop runs."""
         owner = _get_current_owner()
-        thread_owner = owner._replace(task=None)
-        is_nested = owner not in self._pending and thread_owner in self._pending
-        return thread_owner if is_nested else owner
-
-    def _find_owner(self) -> _Owner:
-        owner = self._find_own_owner()
         open_owners = [each for each in list(self._pending) if each.fork_count == owner.fork_count]
         if owner in open_owners or not open_owners:
             return owner
+        if owner._replace(task=None) in open_owners:
+            return owner._replace(task=None)
         if len(open_owners) > 1:
             raise OSError(errno.EBUSY, f"this call could belong to {len(open_owners)} transactions "
                           "of other threads or tasks; give each its own file system, with "
@@ -120,16 +116,20 @@ class Transaction(fsspec.transaction.Transaction):
 
     def start(self) -> None:
         """Outside a `with` block, discards the files of a transaction that was never ended."""
-        owner = self._find_own_owner()
+        owner = _get_current_owner()
         former = self._pending.get(owner, PendingFiles())
         if not former.first_file_indexes:
             self._pending[owner] = PendingFiles()
             former.complete(commits=False)
 
     def complete(self, commit: bool = True) -> None:
-        owner = self._find_own_owner()
+        owner = _get_current_owner()
         if commit and owner not in self._pending and owner in self._superseded_owners:
             self._superseded_owners.remove(owner)
             raise OSError(errno.ECANCELED, "the files of start_transaction were discarded when a "
                           "`with` block started another transaction")
-        self._pending.pop(self._find_owner(), PendingFiles()).complete(commit)
+        pending = self._pending.pop(self._find_owner(), PendingFiles())
+        if commit and (outer := self._pending.get(owner._replace(task=None))):
+            outer.files += pending.files
+        else:
+            pending.complete(commit)

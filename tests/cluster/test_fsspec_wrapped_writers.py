@@ -89,7 +89,8 @@ def test_thread_that_could_join_two_transactions_is_refused(file_system, path):
         owner.submit(file_system.end_transaction).result()
 
 
-def test_each_asyncio_task_has_its_own_transaction(file_system, directory, path):
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_each_asyncio_task_has_its_own_transaction(file_system, directory, path, is_nested):
     async def write_file(target, fails):
         with contextlib.suppress(KeyError), file_system.transaction:
             file_system.pipe(target, b"new")
@@ -100,7 +101,9 @@ def test_each_asyncio_task_has_its_own_transaction(file_system, directory, path)
     async def run_tasks():
         await asyncio.gather(write_file(path, True), write_file(f"{directory}/other", False))
 
-    asyncio.run(run_tasks())
+    with file_system.transaction if is_nested else contextlib.nullcontext():
+        asyncio.run(run_tasks())
+        assert file_system.exists(f"{directory}/other") != is_nested
     assert (file_system.cat(path), file_system.cat(f"{directory}/other")) == (b"old", b"new")
 
 
