@@ -23,5 +23,7 @@ def test_import_refuses_an_export_that_was_killed_before_its_first_entry(create_
             process.kill()
             output, _ = process.communicate()
         assert process.returncode == -signal.SIGKILL
+        status = cluster.run("import", "-", stdin=output, expected_status=None).returncode
+        assert status in (0, 1)
 
-    cluster.run("import", "-", stdin=output, expected_status=1)
+    assert status == 1

@@ -133,10 +133,11 @@ CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
     ("P4 at most once", [CREATE, UPDATE], make_lookup(PATH, 40, UPDATED_FILE),
      make_lookup(PATH, 40, UPDATED_FILE._replace(version=3))),
     *[("P4 at most once", [CREATE, UPDATE, make_operation("recover_shard", "/", 50)],
-       make_lookup(PATH, 60, UPDATED_FILE._replace(version=1000)), doctored)
-      for doctored in (make_lookup(PATH, 40, UPDATED_FILE._replace(version=1000)),
+       make_lookup(PATH, 60, UPDATED_FILE._replace(version=2 + 2**30)), doctored)
+      for doctored in (make_lookup(PATH, 40, UPDATED_FILE._replace(version=2 + 2**30)),
                        make_lookup(PATH, 60, UPDATED_FILE._replace(version=3)),
-                       make_lookup(PATH, 60, UPDATED_FILE._replace(id=9, version=1000)))],
+                       make_lookup(PATH, 60, UPDATED_FILE._replace(version=3 + 2**30)),
+                       make_lookup(PATH, 60, UPDATED_FILE._replace(id=9, version=2 + 2**30)))],
     *[(name, [make_window(fault, False, 100)], make_window(fault, True, 200),
        make_window(fault, True, 201))
       for name, fault in (("P5 paused shard", "pause"), ("P5 overloaded shard", "overload"))],

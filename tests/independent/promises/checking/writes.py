@@ -42,9 +42,9 @@ def check_at_most_once(history: list[Operation]) -> Verdict:
     recoveries = [each for each in history if each.kind == "recover_shard"]
 
     def is_renewed_by_recovery(earlier: Observation, later: Observation) -> bool:
-        """A recovery raises each file's version beyond all that the history's writes could give."""
-        return earlier[1].id == later[1].id and (
-            later[1].version > earlier[1].version + len(writes)) and any(
+        """A recovery raises each file's version by a multiple of 2^14, and by at least 2^30."""
+        increase = later[1].version - earlier[1].version
+        return earlier[1].id == later[1].id and increase >= 2**30 and increase % 2**14 == 0 and any(
             earlier[0].invoked_ns <= each.returned_ns and each.invoked_ns <= later[0].returned_ns
             for each in recoveries)
 

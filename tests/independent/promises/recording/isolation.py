@@ -95,7 +95,6 @@ class IsolationExperiment:
                               len(set(placement[pair[0]]) & set(placement[pair[1]]))))
         self._paused_nodes = sorted(placement[faulty_shard],
                                     key=lambda node: node in placement[observed_shard])[:2]
-        self._observed_core = self._cores[placement[observed_shard][0] % len(self._cores)]
         self._faulty_directory = pin_probe_directory(context, faulty_shard)
         self._observed_path = pin_probe_directory(context, observed_shard) + "/file"
         self._client.create_many([f"{self._faulty_directory}/{index}"
@@ -109,7 +108,7 @@ class IsolationExperiment:
             for pid, core in zip([os.getpid(), *self._context.cluster.list_pids()],
                                  itertools.cycle(self._cores)):
                 stack.enter_context(restrict_cores(pid, [core]))
-            stack.enter_context(run_process([self._observed_core], run_echo_server, echo))
+            stack.enter_context(run_process(self._cores[:1], run_echo_server, echo))
             for name, inject_fault in faults.items():
                 for _ in range(WINDOW_COUNT):
                     self._record_window(name, False, control)

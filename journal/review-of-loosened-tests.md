@@ -1,0 +1,58 @@
+# Independent review of changed tests
+
+The reviewer is a model that wrote none of these changes. It read nine earlier commits, every changed or removed line in `tests/`
+from aa20940 to 069f388 (`bench/` and `scripts/` have none), and all 14 expected failures. "HEAD" is 069f388. It compiled nothing and
+ran no C++ test. Results marked *(run)* were reproduced; the others come from reading.
+
+## Earlier changes
+
+| Commit | What changed | Verdict | State at HEAD |
+| --- | --- | --- | --- |
+| 7d984dd | A hot dataset's load imbalance: 1.25 to 1.7. Four times the load on a saturated host | Hid a worse balance. No promise sets that figure | 1.25 is an expected failure, on 200 nodes. The higher load stays |
+| 815cf54 | Imbalance 1.25 to 1.4, and other workloads for a new planner | No promise is affected. Returns are now checked for 5 minutes | Not restored; docs/balancer.md states the figure |
+| d99d92f | Imbalance 1.25 to 1.3 | No promise is affected | Not restored |
+| 61f63e1 | A cold writer's latency: 200 to 250 ms | Weaker, but it is on the overloaded shard, so P5 does not apply | Not restored |
+| 2cd0c40 | That test runs twice as long, and omits the ramp-up from the throughput. A small writer leaves a bulk writer's directory | No promise is affected | Not restored |
+| 19a3dfa | `isolation` overloads from other processes. A backlog gets 3.8 s instead of 2 | Right for the nodes, but no client uses both shards. The slower drain is intended | Method documented. Two unit tests cover such a client |
+| 1ed32bf | A timed-out attempt's refusal counts for P4 | Right: it counts only when it arrives | Unchanged. The miss with 3,000 clients is an expected failure |
+| bed1931 | P3 ignores the creation tokens of generated trash directories | Right: all paths, files and clients' directories are still checked | Unchanged |
+| 09bb953 | Deleted the test of a hedge beside an overloaded shard | **Hid a fault against P5** | Fixed and restored. 13 ms keeps the margin of 3 ms over the hedge's delay |
+
+## Changes since aa20940
+
+| Commit | What changed | Verdict | State at HEAD |
+| --- | --- | --- | --- |
+| 90c63ef | The at-most-once check accepts a version that a recovery raised | Needed, but too wide: a rise of 2^30 + 1 passes *(run)*. No update spans a recovery in its workload | Must require a multiple of 2^14 |
+| 90c63ef | The isolation experiment pins cores | Pinning is right. But the control shares the observed leader's core, so a leader that the fault keeps busy can give "host stalled" and status 0 | The control must not depend on that leader |
+| 966ec78 | The next disk is damaged only after a full catch-up | Right for progress, too wide for safety: it excludes the overlap in which these runs found the bug of 724d725 | Safety must still be checked with the overlap |
+| 7c6b6aa | A new coverage mark is no longer required | The branch only delays a write, but no test asserts that it runs | Needs a directed test |
+| 5839997 | A migration's memory test expects throttling instead of an abort | Follows the fix, but no test asserts the abort, or this migration's result | Needs both |
+| b96384c | A backlog test's measured clients stay busy | Accepted: same limit and backlog, and route confirmation is not its subject | Idle clients are not measured there |
+| 7cb299a | File ids are compared after quiescence. A survivor restarts before a recovery | As strict: the same assertions | Accepted |
+| 2b29024 | The handshake test alternates the nodes' order, over ten bursts | Same limit; a referral's order is random | Accepted |
+| 63eea19 | A second recovery may add 1% to a tree, instead of no byte to a record | Follows the format, and also checks the versions | Accepted |
+| e9763f5 | A former expected failure waits 60 s instead of 5 | No promise sets that time | Accepted |
+| b8b151f | The unit test of the limit on pinned pages is gone | `PinnedPagesTest` covers both cases | Accepted |
+
+The other changes follow interfaces, add checks or faults, or turn expected failures into ordinary tests.
+
+## Expected failures
+
+| Test | Can a failed set-up or another error count as the expected failure? |
+| --- | --- |
+| test_known_issues_lost_nodes.py | Yes: an assertion in `create_cluster` or `stop_nodes` |
+| test_known_issues_revocation.py | Yes: pytest accepts a fixture's assertion *(run)*. So does any exit status but 1 |
+| test_known_issues_export.py, test_known_issues_clocks.py | Yes: a crash of `import`; a clock shift that has no effect |
+| `KnownIssueFirstCreateOfAClientWithRoutesTimesOut`, `RefusedWriteIsNotAppliedWithoutTheController`, `QuotaLimitsTheQueuedLocations` | Yes: any other result code |
+| `BackupSurvivesPurgesOfAFullTrash` | Yes: a cut that ends for another reason |
+| The other six | No |
+
+## The refusal of overlapping fsspec transactions
+
+The refusal is a right fix: the write has no unique transaction, the caller gets `EBUSY` with a remedy, and nothing is confirmed.
+But the tester's script stops there, so the reviewer ran its three cases separately *(run)*. The pool's write is refused, the task's
+file is stored, and the superseded `end_transaction` raises.
+
+**One variant still loses a file** *(run: 3 of 3, and 0 of 3 with separate file systems)*. If `asyncio.run` is inside `with fs.transaction`,
+the tasks' blocks share one stack. A task that fails then discards the file of another whose block ended normally, and the outer
+block commits without an error.
