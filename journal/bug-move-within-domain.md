@@ -17,6 +17,7 @@ last entry of a leader that then lost its disk. By the code, single-server chang
 If it wins, it commits one entry, serves nothing, and steps down.
 
 **Tests.** `VoterReplacementTest`, `MembershipChangeTest`, `JointQuorumTest`, `ConsensusTest.RemovedVoterWithTheLongestLogPassesItOn`, and
-`RandomFaultsTest.InterruptedMembershipChangesAreSafe`, which partitions the network as a replacement starts or ends.
+`RandomFaultsTest.InterruptedMembershipChangesAreSafe`, which partitions the network as a replacement starts or ends. Its default 30 seeds catch both injected bugs:
+`joint_quorum_ignores_old_voters` on 19, and `joint_quorum_ignores_new_voters` on the second.
 
-**Cost.** A new kind of log entry. A move needs as many entries as before. It now waits if the new voter lags after its promotion.
+**Cost.** A new kind of log entry. A move needs as many entries as before. It now waits if the new voter lags after its promotion, until the controller chooses another destination.

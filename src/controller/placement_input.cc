@@ -16,6 +16,7 @@ NodeCondition GetNodeCondition(const pb::NodeRecord& node, const pb::NodeReport*
 PlacementInput BuildPlacementInput(const ClusterMap& map, const PlacementSources& sources) {
   PlacementInput input{.replica_count = map.settings().replica_count(),
                        .initial_node_count = map.settings().initial_node_count()};
+  std::map<GroupId, std::vector<NodeId>> diverged_nodes;
   for (const auto& [id, record] : map.nodes()) {
     PlacementNode& node = input.nodes.emplace_back(
         PlacementNode{id, record.failure_domain(), sources.get_condition(record)});
@@ -24,6 +25,9 @@ PlacementInput BuildPlacementInput(const ClusterMap& map, const PlacementSources
       node.memory_limit_bytes = report->load().memory_limit_bytes();
       node.free_disk_bytes = report->load().free_disk_bytes();
       node.is_out_of_space = report->load().space_level() != 0;
+      for (const GroupId group : report->replica_problems().diverged_groups()) {
+        diverged_nodes[group].push_back(id);
+      }
     }
   }
   for (const auto& [id, record] : map.groups()) {
@@ -32,7 +36,11 @@ PlacementInput BuildPlacementInput(const ClusterMap& map, const PlacementSources
         .id = id,
         .target_voters = {record.target_voters().begin(), record.target_voters().end()},
         .voters = {voters.begin(), voters.end()},
-        .preferred_leader = record.preferred_leader()});
+        .preferred_leader = record.preferred_leader(),
+        .stalled_nodes = std::move(diverged_nodes[id])});
+    // A replacement that does not end is a stalled move.
+    const NodeId incoming = record.observed().replacement().incoming();
+    if (std::ranges::count(group.target_voters, incoming) > 0) std::erase(group.voters, incoming);
     if (const pb::GroupReport* report = sources.find_group_report(id)) {
       group.has_leader = true;
       group.entry_count = report->summary().entry_count();

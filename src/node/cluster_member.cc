@@ -74,7 +74,7 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
       report_relay_(runtime.loop, messenger_, caller_, copy_),
       reporter_(id(),
                 {runtime.loop, options, copy_.map(), report_relay_, replicas_, monitor_, relay_}),
-      collector_(runtime.loop, messenger_, caller_, copy_.map()),
+      collector_(runtime.loop, messenger_, router_, caller_, copy_.map()),
       control_service_(runtime.loop,
                        {runtime.client_port, copy_, caller_, admin_events_, executor_, collector_,
                         replicas_, group_reformer_, identity_.cluster().id()}),
@@ -257,6 +257,13 @@ void ClusterMember::HandleRelayedMessage(const pb::RelayedMessage& message) {
     call_server_.HandleRequest(message.origin(), message.call_request());
   } else if (message.has_call_reply()) {
     caller_.HandleReply(message.origin(), message.call_reply());
+  } else if (message.has_report_query()) {
+    pb::RelayedMessage answer;
+    answer.mutable_report_answer()->set_query_id(message.report_query().query_id());
+    *answer.mutable_report_answer()->mutable_report() = reporter_.CreateReport();
+    router_.Send({message.report_query().proxy()}, message.origin(), std::move(answer));
+  } else if (message.has_report_answer()) {
+    collector_.HandleAnswer(message.origin(), message.report_answer());
   } else if (message.has_leader_transfer()) {
     replicas_.TransferLeadership(message.leader_transfer().group(),
                                  message.leader_transfer().target());

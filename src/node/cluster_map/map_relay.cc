@@ -14,6 +14,8 @@ constexpr size_t kMaxSearchingMovedNodeCount = 128;
 constexpr size_t kMaxPushedDeltaCount = 8;
 constexpr size_t kMaxHistoryBytes = 4 * kRouteDeltaBytes;
 constexpr Duration kMinFetchInterval = 20ms;
+constexpr Duration kFetchTimeout = 200ms;
+constexpr Duration kRandomFetchLifetime = 30s;
 constexpr Duration kAnnouncementInterval = 1s;
 constexpr size_t kMaxAnnouncementCount = 4;  // In one interval.
 
@@ -116,9 +118,29 @@ void MapRelay::ExpectVersion(uint64_t version, NodeId holder) {
   if (version <= GetVersion() || expectation_timer_.IsRunning()) return;
   expectation_timer_.Start(GetReportInterval(copy_.map().nodes().size()) / 8,
                            [this, version, holder] {
-                             if (GetVersion() < version)
-                               messenger_.SendNodeMessage(holder, CreateFetch());
+                             if (GetVersion() < version) FetchExpectedVersion(holder);
                            });
+}
+
+void MapRelay::FetchExpectedVersion(NodeId holder) {
+  const TimePoint now = loop_.Now();
+  if (!last_expectation_ || last_expectation_->first != GetVersion()) {
+    last_expectation_ = {GetVersion(), now};
+  } else if (now >= last_expectation_->second + kFetchTimeout) {
+    random_fetch_expiry_ = now + kRandomFetchLifetime;
+  }
+  messenger_.SendNodeMessage(holder, CreateFetch());
+  if (now < random_fetch_expiry_) FetchFromRandomNode(holder);
+}
+
+void MapRelay::FetchFromRandomNode(NodeId excluded_node) {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, node] : copy_.map().nodes()) {
+    if (node.up() && id != excluded_node && id != messenger_.local_node()) nodes.push_back(id);
+  }
+  if (nodes.empty()) return;
+  RIDGEWAY_COVER("map.fetched_from_random_node");
+  messenger_.SendNodeMessage(nodes[loop_.GenerateRandom() % nodes.size()], CreateFetch());
 }
 
 void MapRelay::FetchFrom(const Address& address) {

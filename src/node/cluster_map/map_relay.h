@@ -29,7 +29,8 @@ class MapRelay {
   void HandleFetch(NodeId sender, const pb::MapFetch& fetch);
   void HandleSnapshotPart(NodeId sender, const pb::MapSnapshotPart& part);
 
-  // Fetches from `holder` unless `version` arrives by itself shortly.
+  // Fetches from `holder` unless `version` arrives by itself shortly. If that has recently failed,
+  // as over a broken link, also fetches from a random node.
   void ExpectVersion(uint64_t version, NodeId holder);
 
   void FetchFrom(const Address& address);
@@ -42,6 +43,8 @@ class MapRelay {
   uint64_t GetVersion() const { return copy_.map().version(); }
   pb::NodeMessage CreateFetch() const;
   pb::NodeMessage CreateUpdate(uint64_t receiver_version, size_t max_delta_count) const;
+  void FetchExpectedVersion(NodeId holder);
+  void FetchFromRandomNode(NodeId excluded_node);
   void AnnounceToAbsentNodes();
   void ApplyDelta(const pb::MapDelta& delta);
   void InstallSnapshot(ClusterMap snapshot);
@@ -56,6 +59,9 @@ class MapRelay {
   std::deque<pb::MapDelta> history_;  // The latest deltas, up to the current version.
   size_t history_bytes_ = 0;
   TimePoint next_fetch_time_;
+  // The local version at the last FetchExpectedVersion, and the first call with that version.
+  std::optional<std::pair<uint64_t, TimePoint>> last_expectation_;
+  TimePoint random_fetch_expiry_;
   Timer expectation_timer_;
   Timer announcement_timer_;
   size_t announcement_count_ = 0;

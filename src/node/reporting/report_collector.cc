@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxDirectNodeCount = 64;
 constexpr Duration kAnswerTimeout = 500ms;
+constexpr Duration kProxyTimeout = 100ms;
+constexpr size_t kProxyCount = 2;
 constexpr Duration kLargeClusterTimeout = 2s;
 
 std::vector<NodeId> GetMemberIds(const ClusterMap& map) {
@@ -44,6 +46,8 @@ void ReportCollector::AskNodes(Duration timeout, DoneCallback done) {
   query.pending_nodes.insert(nodes.begin(), nodes.end());
   query.done = std::move(done);
   query.timer.Start(timeout, [this, query_id] { Finish(query_id); });
+  query.deadline = loop_.Now() + timeout;
+  query.proxy_timer.Start(timeout / 4, [this, query_id] { AskThroughProxies(query_id); });
   pb::NodeMessage message;
   message.mutable_report_query()->set_query_id(query_id);
   messenger_.BroadcastNodeMessage(nodes, message);
@@ -53,17 +57,55 @@ void ReportCollector::HandleAnswer(NodeId sender, const pb::ReportAnswer& answer
   const auto found = queries_.find(answer.query_id());
   if (found == queries_.end() || !found->second.pending_nodes.contains(sender)) return;
   found->second.reports.push_back(answer.report());
-  StopWaitingFor(found->first, found->second, sender);
+  found->second.pending_nodes.erase(sender);
+  ShortenWait(found->first, found->second);
 }
 
 void ReportCollector::HandlePeerDisconnected(NodeId peer) {
-  for (auto& [query_id, query] : queries_) StopWaitingFor(query_id, query, peer);
+  const pb::NodeRecord* record = map_.FindNode(peer);
+  for (auto& [query_id, query] : queries_) {
+    if (!query.pending_nodes.contains(peer)) continue;
+    query.disconnected_nodes.insert(peer);
+    if (record == nullptr || !record->up()) query.pending_nodes.erase(peer);
+    ShortenWait(query_id, query);
+  }
 }
 
-void ReportCollector::StopWaitingFor(uint64_t query_id, Query& query, NodeId node) {
-  if (query.pending_nodes.erase(node) > 0 && query.pending_nodes.empty()) {
-    query.timer.Start({}, [this, query_id] { Finish(query_id); });
+// The nodes of either end's failure domain probably share the broken link.
+void ReportCollector::AskThroughProxies(uint64_t query_id) {
+  Query& query = queries_.at(query_id);
+  query.proxy_timer.Cancel();
+  const auto get_domain = [this](NodeId node) {
+    const pb::NodeRecord* record = map_.FindNode(node);
+    return record == nullptr ? std::string_view() : record->failure_domain();
+  };
+  if (query.pending_nodes.size() > kMaxDirectNodeCount) return;  // That is no single link.
+  for (const NodeId node : query.pending_nodes) {
+    std::vector<NodeId> proxies;
+    for (const pb::NodeReport& report : query.reports) {
+      if (report.node() != messenger_.local_node()) proxies.push_back(report.node());
+    }
+    std::ranges::partition(proxies, [&](NodeId proxy) {
+      return get_domain(proxy) != get_domain(node) &&
+             get_domain(proxy) != get_domain(messenger_.local_node());
+    });
+    proxies.resize(std::min(proxies.size(), kProxyCount));
+    for (const NodeId proxy : proxies) {
+      pb::RelayedMessage message;
+      message.mutable_report_query()->set_query_id(query_id);
+      message.mutable_report_query()->set_proxy(proxy);
+      router_.Send({proxy}, node, std::move(message));
+    }
   }
+}
+
+void ReportCollector::ShortenWait(uint64_t query_id, Query& query) {
+  if (!std::ranges::includes(query.disconnected_nodes, query.pending_nodes)) return;
+  if (query.proxy_timer.IsRunning()) AskThroughProxies(query_id);
+  const TimePoint now = loop_.Now();
+  query.deadline = std::clamp<TimePoint>(query.deadline, now,
+                                         now + (query.pending_nodes.empty() ? 0ms : kProxyTimeout));
+  query.timer.Start(query.deadline - now, [this, query_id] { Finish(query_id); });
 }
 
 void ReportCollector::Finish(uint64_t query_id) {

@@ -41,10 +41,11 @@ void CallClient::RelayedCaller::Call(GroupId group, std::string request, PeerPri
 
 void CallClient::AddCall(GroupId group, bool is_relayed, PendingCall call) {
   Destination& destination =
-      destinations_.try_emplace({group, is_relayed}, loop_, group).first->second;
+      destinations_.try_emplace({group, is_relayed}, loop_, group, is_relayed).first->second;
   // The backoff continues across calls that follow each other, but not across an idle period.
   if (destination.calls.empty() && loop_.Now() > destination.last_probe_time + 2 * kMaxProbeDelay) {
-    destination.path = is_relayed ? CallPath::kRelayed : CallPath::kDirect;
+    destination.path =
+        is_relayed && destination.proxy == kNoNode ? CallPath::kRelayed : CallPath::kDirect;
     destination.unanswered_since.reset();
     destination.next_probe_time = TimePoint::max();
   }
@@ -83,16 +84,18 @@ void CallClient::SendCall(Destination& destination, uint64_t id, PendingCall& ca
 
 void CallClient::Transmit(const Destination& destination, NodeId node, uint64_t id,
                           PeerPriority priority, std::string_view payload, NodeId proxy) {
-  CallRequestHeader header{.call_id = id,
-                           .group = static_cast<uint16_t>(destination.group),
-                           .is_bulk = priority == PeerPriority::kBulk,
-                           .path = destination.path,
-                           .send_time_ns = (loop_.Now() - TimePoint()) / 1ns};
+  CallRequestHeader header{
+      .call_id = id,
+      .group = static_cast<uint16_t>(destination.group),
+      .flags = static_cast<uint8_t>((priority == PeerPriority::kBulk ? kBulkCall : 0) |
+                                    (destination.is_relayed ? kRelayedCall : 0)),
+      .path = destination.path,
+      .send_time_ns = (loop_.Now() - TimePoint()) / 1ns};
   if (proxy != kNoNode) {
     header.path = CallPath::kCallerToProxy;
     header.remote_node = std::exchange(node, proxy);
   }
-  if (destination.path == CallPath::kRelayed) {
+  if (header.path == CallPath::kRelayed) {
     pb::RelayedMessage message;
     message.mutable_call_request()->append(GetHeaderBytes(header)).append(payload);
     return router_.SendDown(node, std::move(message));
@@ -114,12 +117,12 @@ void CallClient::HandleReply(NodeId sender, std::string_view message) {
   const NodeId proxy = request.path == CallPath::kCallerToProxy
                            ? std::exchange(sender, request.remote_node)
                            : kNoNode;
-  const bool is_relayed = request.path != CallPath::kDirect && proxy == kNoNode;
+  const bool is_relayed = (request.flags & kRelayedCall) != 0;
   const auto found = destinations_.find({request.group, is_relayed});
   if (found == destinations_.end()) return;
   Destination& destination = found->second;
   const TimePoint send_time = TimePoint() + request.send_time_ns * 1ns;
-  if (request.is_bulk == 0 && request.path == CallPath::kDirect &&
+  if (request.flags == 0 && request.path == CallPath::kDirect &&
       sender != messenger_.local_node()) {
     RecordRoundTrip(send_time);
   }
@@ -256,7 +259,7 @@ void CallClient::SendProbes(Destination& destination) {
   const TimePoint unanswered_since = destination.unanswered_since.value_or(now);
   if (destination.path == CallPath::kRelayed &&
       now - unanswered_since >= kRelayUnresponsiveTimeout) {
-    destination.path = CallPath::kRelayFallback;
+    destination.path = CallPath::kDirect;
   }
   bool has_probed_leader = ProbeOverdueCalls(destination, PeerPriority::kUrgent);
   has_probed_leader |= ProbeOverdueCalls(destination, PeerPriority::kBulk);

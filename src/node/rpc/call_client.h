@@ -75,11 +75,13 @@ class CallClient final : public raft::GroupCaller {
 
   // The direct or the relayed calls to one group.
   struct Destination {
-    Destination(EventLoop& loop, GroupId id) : group(id), timer(loop) {}
+    Destination(EventLoop& loop, GroupId id, bool is_relayed)
+        : group(id), is_relayed(is_relayed), timer(loop) {}
 
     NodeId GetProxy(NodeId node) const { return node == proxied_leader ? proxy : kNoNode; }
 
     const GroupId group;
+    const bool is_relayed;
     CallPath path = CallPath::kDirect;
     std::map<uint64_t, PendingCall> calls;  // By id, which is their order.
     std::set<std::pair<TimePoint, uint64_t>> deadlines;

@@ -17,17 +17,21 @@ inline constexpr uint64_t kProbeCallId = 0;
 
 enum class CallPath : uint8_t {
   kDirect,
-  kRelayed,        // Through the relay tree.
-  kRelayFallback,  // Direct, after the relay tree did not deliver.
+  kRelayed,  // Through the relay tree.
   // A proxy forwards the request and its reply, because the two nodes cannot reach each other.
   kCallerToProxy,
   kProxyToCallee,
 };
 
+enum CallFlag : uint8_t {
+  kBulkCall = 1 << 0,
+  kRelayedCall = 1 << 1,  // Of CallClient::relayed_caller, whichever path it takes.
+};
+
 // The reply takes the priority and the path of the request.
 struct CallRequestHeader {
   PeerPriority GetPriority() const {
-    return is_bulk != 0 ? PeerPriority::kBulk : PeerPriority::kUrgent;
+    return (flags & kBulkCall) != 0 ? PeerPriority::kBulk : PeerPriority::kUrgent;
   }
 
   // On a proxy: changes the header for its other link, and returns the node at the end of that.
@@ -38,7 +42,7 @@ struct CallRequestHeader {
 
   uint64_t call_id = 0;
   uint16_t group = 0;
-  uint8_t is_bulk = 0;
+  uint8_t flags = 0;  // CallFlag.
   CallPath path = CallPath::kDirect;
   NodeId remote_node = kNoNode;  // With a proxy: the node at the end of its other link.
   int64_t send_time_ns = 0;      // By the caller's monotonic clock.
