@@ -8,4 +8,7 @@
 
 **Still open.** A client that has had no such reply since the log filled up learns of it from its first refusal, and that write waits.
 
+A second look, by reasoning only, found no fix that is worth its cost. The refused datagram may have a duplicate that reaches a later leader, so `no_space` needs a durable record, or a clock. A record for each client
+would use the space that is kept for deletes and elections. A fence by issue time would make an answer depend on two leaders' clocks. And a check before each idle client's create would double the requests at the start of a checkpoint.
+
 **Tests.** `FullDiskTest.FirstCreateOfANewClientIsRefused`, and the expected failure after it. **Cost.** One round trip before some creates, while a log is full.

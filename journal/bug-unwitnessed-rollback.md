@@ -27,9 +27,12 @@ With random terms alone, a witness with a higher term and a compacted log won th
 A tester of the fixes, a model, then had the witness replaced and the rolled-back node restarted. The witness deleted its log without a warning,
 because the absent voters were known only in memory. They are now stored with the boot, and a replica without a leader delays its removal by one election timeout.
 
-**Still open.** The loss itself. With five voters, a paused leader can keep its term with the rolled-back node, and no term is skipped. If the rolled-back
-node is down, the witness gets no notice, and may accept a snapshot or its removal.
+Two gaps had only been reasoned about, and simulator tests then reproduced both. While the rolled-back node was down, nobody sent the notice, and the witness accepted a snapshot or its removal. And with five voters, a paused
+leader kept its term with the rolled-back node, so a witness with a later term and a compacted log could not be told from an ordinary newer replica. In both, compaction had removed the entries to compare. A replica now keeps the
+first and last position of its latest 32 terms with its committed membership, and sends them with snapshots, removals, requests for votes and recovery replies.
 
-**Tests.** `UnwitnessedRollbackTest`, whose last case is the expected failure, and `tests/cluster/test_old_disks.py`.
+**Still open.** The loss itself. After 32 further terms, only the notice protects the witness.
 
-**Cost.** Larger terms. After a rollback that was detected late, a witness that merely lags can be reported as diverged.
+**Tests.** `FiveVoterRollbackTest`, `UnwitnessedRollbackTest`, whose last case is the expected failure, and `tests/cluster/test_old_disks.py`.
+
+**Cost.** Larger terms, and up to about 700 bytes in each of those messages. After a rollback that was detected late, a witness that merely lags can be reported as diverged.

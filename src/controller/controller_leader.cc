@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "base/space_level.h"
 #include "controller/reported_quorum.h"
 #include "controller/security_state.h"
 
@@ -115,6 +116,17 @@ Status CheckRevocationLimit(const pb::ClusterSettings& settings) {
                 fmt::format("the revocation list is full, at {} serials", kMaxRevokedSerialCount));
 }
 
+// False if a commit of the controller would take space that is kept for elections.
+bool HasLogSpace(const ClusterMap& map) {
+  const pb::GroupObservation& observed = map.FindGroup(kControllerGroup)->observed();
+  const auto has_space = [&](NodeId id) {
+    const pb::NodeRecord* node = map.FindNode(id);
+    return node == nullptr || static_cast<SpaceLevel>(node->space_level()) != SpaceLevel::kNoWrites;
+  };
+  return observed.voters().empty() ||
+         HasReportedQuorum(observed.voters(), observed.replacement(), has_space);
+}
+
 }  // namespace
 
 ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group& group,
@@ -172,7 +184,10 @@ void ControllerLeader::RunPeriodicWork() {
 // back.
 void ControllerLeader::StoreIssueTime() {
   const int64_t time_us = context_.time.GetIssueTimeUs(context_.loop.Now());
-  if (time_us - editor_.map().settings().min_issue_time_us() < kMaxStoredIssueTimeAge / 1us) return;
+  if (time_us - editor_.map().settings().min_issue_time_us() < kMaxStoredIssueTimeAge / 1us ||
+      !HasLogSpace(editor_.map())) {
+    return;
+  }
   pb::ClusterSettings settings = editor_.map().settings();
   settings.set_min_issue_time_us(time_us);
   editor_.PutSettings(std::move(settings));

@@ -113,6 +113,26 @@ std::optional<Conflict> FindAwaitedHandover(const ShardState& state, const pb::I
   return ImportConflict{import->id()};
 }
 
+// The other calls end work that holds locks, or protect data as the garbage settings and repairs
+// do.
+bool StartsLoggedWork(const pb::ShardRequest& request) {
+  if (request.has_admin()) return !request.admin().has_describe() && !request.admin().has_repair();
+  return request.command().has_prepare() || request.garbage().command().has_acknowledge() ||
+         request.quota().has_set() || request.quota().has_clears();
+}
+
+std::string EncodeFullLogReply(const pb::ShardRequest& request, ShardId shard) {
+  const std::string message = fmt::format("the disks of shard {} are full", shard);
+  if (request.has_admin()) return MakeAdminError(ErrorCode::kNoSpace, message).SerializeAsString();
+  if (!request.has_garbage()) {
+    return CommandResult::FromError(ErrorCode::kNoSpace, message).reply.SerializeAsString();
+  }
+  pb::GarbageReply reply;
+  reply.set_error(static_cast<uint32_t>(ErrorCode::kNoSpace));
+  reply.set_message(message);
+  return reply.SerializeAsString();
+}
+
 }  // namespace
 
 void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond) {
@@ -125,6 +145,10 @@ void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond)
   if (request.has_unanswered_writes_ms()) {
     writes_.handover().OnReport(request.unanswered_writes_ms() * 1ms);
     return respond(std::string_view());
+  }
+  if (context_.node.space_level == SpaceLevel::kNoWrites && StartsLoggedWork(request)) {
+    RIDGEWAY_COVER("shard.call_refused_for_log_space");
+    return respond(std::string_view(EncodeFullLogReply(request, context_.state.shard())));
   }
   if (request.has_garbage()) return garbage_.HandleRequest(request.garbage(), std::move(respond));
   if (QuotaService::IsQuotaCall(request))

@@ -89,7 +89,9 @@ void Maintenance::ProposeTrashTimestamp() {
 void Maintenance::AdvanceWatermark() {
   ProposeTrashTimestamp();
   garbage_timestamper_.ProposeTimestamp();
-  if (const std::optional<int64_t> watermark_us = watermark_clock_.ChooseWatermarkUs()) {
+  reclaimer_.ScheduleSteps();  // They may have stopped for a full log.
+  if (const std::optional<int64_t> watermark_us = watermark_clock_.ChooseWatermarkUs();
+      watermark_us && context_.node.space_level != SpaceLevel::kNoWrites) {
     pb::ShardCommand command;
     command.set_watermark_us(*watermark_us);
     commands_.Run(command, nullptr);

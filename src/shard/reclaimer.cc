@@ -19,7 +19,7 @@ void Reclaimer::ScheduleSteps() {
   const EntryStore& store = context_.state.name_space.store();
   const uint64_t entry_count = store.tree().entry_count();
   const uint64_t previous_count = std::exchange(last_entry_count_, entry_count);
-  if (!store.HasGarbage()) return;
+  if (!store.HasGarbage() || context_.node.space_level == SpaceLevel::kNoWrites) return;
 
   added_entry_count_ += entry_count - std::min(entry_count, previous_count);
   for (; added_entry_count_ >= kAddedEntriesPerStep; added_entry_count_ -= kAddedEntriesPerStep) {

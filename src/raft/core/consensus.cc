@@ -235,7 +235,11 @@ void Consensus::RestartRecovery() {
   recovery_.emplace(state_);
 }
 
-bool Consensus::PrepareToDiscardEntries() {
+bool Consensus::PrepareToDiscardEntries(const MembershipRecord& history) {
+  if (GetIncarnation(history.position.term) == GetIncarnation(state_.term) &&
+      state_.ConflictsWithAny(history.term_boundaries)) {
+    state_.MarkDiverged();
+  }
   const bool is_allowed = state_.PrepareToDiscardEntries();
   UpdateLeader();
   return is_allowed;

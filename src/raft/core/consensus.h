@@ -79,8 +79,9 @@ class Consensus {
   // Starts recovery anew after the disk epoch has changed.
   void RestartRecovery();
 
-  // See ReplicaState for these two.
-  bool PrepareToDiscardEntries();
+  // See ReplicaState for these two. The replica also diverges if `history`, which is to replace its
+  // entries, contradicts them.
+  bool PrepareToDiscardEntries(const MembershipRecord& history);
   void SendWhenEntriesDurable(NodeId peer, const Message& message) {
     state_.SendWhenEntriesDurable(peer, message);
   }

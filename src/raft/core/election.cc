@@ -62,8 +62,10 @@ void Election::HandleVoteRequest(NodeId sender, const Message& request) {
   const bool is_pre_vote = request.type == MessageType::kPreVote;
   if (sender == state_.leader && request.term >= state_.term) HandleLeaderLoss();
   bool is_granted = false;
+  ByteReader reader(request.payload);
   if ((!HasLiveLeader() || request.HasFlag(kTransfer)) &&
-      !state_.ConflictsWith(request.GetCommittedPosition())) {
+      !state_.ConflictsWith(request.GetCommittedPosition()) &&
+      !state_.ConflictsWithAny(ReadTermBoundaries(reader))) {
     is_granted = is_pre_vote ? DecidePreVote(sender, request) : DecideVote(sender, request);
   }
   SendVoteMessage(sender,
@@ -119,8 +121,10 @@ bool Election::DecideVote(NodeId candidate, const Message& request) {
   state_.vote = candidate;
   state_.SaveHardState();
   state_.role = Role::kFollower;
-  support_expiry_ = state_.environment.Now() + state_.options.campaign_stagger;
+  support_expiry_ =
+      state_.environment.Now() + state_.options.campaign_stagger + state_.GetSyncAllowance();
   RestartTimeout();
+  deadline_ += state_.GetSyncAllowance();  // The vote is sent only after its sync.
   return true;
 }
 
@@ -166,20 +170,24 @@ void Election::StartVote() {
   ++state_.election_count;
   // The backoff lets an election finish on disks whose syncs outlast the timeout.
   failed_campaign_count_ = std::min(failed_campaign_count_ + 1, kMaxBackoffFactor);
-  ScheduleCampaign(state_.options.election_timeout * failed_campaign_count_ + GenerateRetryDelay());
+  ScheduleCampaign(state_.options.election_timeout * failed_campaign_count_ +
+                   state_.GetSyncAllowance() + GenerateRetryDelay());
   campaign_nonce_ = state_.environment.GenerateRandom();
   RequestVotes(MessageType::kVote);
 }
 
 void Election::RequestVotes(MessageType type) {
   supporters_ = {state_.self};
+  std::string payload;
+  AppendTermBoundaries(state_.ListTermBoundaries(state_.commit_index), payload);
   for (const NodeId voter : state_.GetVoters()) {
     if (voter == state_.self) continue;
     SendVoteMessage(voter, {.type = type,
                             .flags = GetFlagIf(is_transfer_, kTransfer),
                             .position = state_.log.GetLast(),
                             .sequence = type == MessageType::kVote ? 0 : GetCampaignTerm(),
-                            .nonce = campaign_nonce_});
+                            .nonce = campaign_nonce_,
+                            .payload = payload});
   }
 }
 

@@ -32,6 +32,16 @@ LogIndex EntryLog::FindPossibleMatch(LogPosition limit) const {
   return index;
 }
 
+std::vector<LogPosition> EntryLog::ListTermBoundaries(LogIndex index) const {
+  std::vector<LogPosition> boundaries;
+  for (auto start = term_starts_.begin() + 1; start != term_starts_.end() && start->index <= index;
+       ++start) {
+    boundaries.push_back({start[-1].term, start->index - 1});
+    boundaries.push_back(*start);
+  }
+  return boundaries;
+}
+
 const MembershipRecord& EntryLog::GetMembershipAt(LogIndex index) const {
   size_t record_index = memberships_.size() - 1;
   while (record_index > 0 && memberships_[record_index].position.index > index) --record_index;

@@ -32,6 +32,9 @@ class EntryLog {
   // bound.
   LogIndex FindPossibleMatch(LogPosition limit) const;
 
+  // Returns the two entries at each change of the term, from the base up to `index`.
+  std::vector<LogPosition> ListTermBoundaries(LogIndex index) const;
+
   // A membership takes effect when it is appended.
   const MembershipRecord& GetLatestMembership() const { return memberships_.back(); }
   const MembershipRecord& GetMembershipAt(LogIndex index) const;

@@ -116,6 +116,9 @@ LogIndex Follower::GetAcknowledgeableIndex() {
 uint16_t Follower::GetReplyFlags() const {
   return GetFlagIf(state_.is_recovering, kRecovering) |
          GetFlagIf(state_.conditions.needs_snapshot, kNeedsSnapshot) |
+         GetFlagIf(state_.conditions.is_disk_full, kDiskFull) |
+         GetFlagIf(state_.conditions.is_disk_stalled, kDiskStalled) |
+         GetFlagIf(state_.conditions.is_disk_slow, kDiskSlow) |
          GetFlagIf(state_.conditions.is_append_buffer_full, kAppendBufferFull) |
          GetFlagIf(state_.CanCampaign() && !state_.IsBehindInApply() &&
                        !state_.conditions.declines_transfers,

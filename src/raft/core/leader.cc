@@ -43,7 +43,9 @@ void Leader::StepTowardVoters(const std::vector<NodeId>& voters, const FailureDo
     const bool is_next_to_leave =
         current.IsJoint() ? state_.self == outgoing || state_.self == incoming
                           : current.learners.empty() && current.voters.size() == voters.size() + 1;
-    if (is_next_to_leave && !ContainsNode(voters, state_.self)) TransferLeadership(kNoNode);
+    must_leave_ = is_next_to_leave && !ContainsNode(voters, state_.self);
+    if (must_leave_) TransferLeadership(kNoNode);
+    must_leave_ = false;
     return;
   }
   if (next->IsJoint()) RIDGEWAY_COVER("raft.joint_membership");
@@ -65,7 +67,8 @@ void Leader::TransferLeadership(NodeId target) {
       target == kNoNode ? FindBestTransferTarget() : replicator_.FindFollower(target);
   if (follower == nullptr || !IsTransferTarget(*follower)) return;
   transfer_target_ = follower->node;
-  transfer_deadline_ = state_.environment.Now() + state_.options.election_timeout / 2;
+  transfer_deadline_ =
+      state_.environment.Now() + state_.options.election_timeout / 2 + state_.GetSyncAllowance();
   is_timeout_now_sent_ = false;
 }
 
@@ -143,7 +146,9 @@ bool Leader::Tick() {
     RIDGEWAY_COVER("raft.leader_disk_stalled");
     TransferLeadership(kNoNode);
   }
-  if (state_.conditions.avoids_leadership) TransferLeadership(kNoNode);
+  if (state_.conditions.avoids_leadership || state_.conditions.is_disk_full) {
+    TransferLeadership(kNoNode);
+  }
   return !may_suspect || HasRecentQuorum(now);
 }
 
@@ -178,7 +183,10 @@ bool Leader::IsCurrent(NodeId node) {
 }
 
 bool Leader::IsTransferTarget(const Progress& follower) const {
+  const bool accepts_slow_disk =
+      must_leave_ || (state_.GetSyncAllowance() > 0ns && !state_.conditions.is_disk_stalled);
   return follower.is_active && follower.HasFlag(kCanLead) &&
+         (accepts_slow_disk || !follower.HasFlag(kDiskSlow)) &&
          follower.match_index >= current_threshold_index_ &&
          ContainsNode(state_.GetVoters(), follower.node) &&
          (!state_.conditions.is_disk_stalled ||

@@ -7,7 +7,8 @@ namespace {
 
 // Starts a joint membership. Any other starts with its voter count.
 constexpr char kJointMarker = 0x7f;
-static_assert(kJointMarker > kMaxMemberCount);
+constexpr char kTermBoundariesMarker = 0x7e;
+static_assert(kJointMarker > kMaxMemberCount && kTermBoundariesMarker > kMaxMemberCount);
 
 NodeId ReadNode(ByteReader& reader) {
   return reader.ReadBoundedVarint(std::numeric_limits<NodeId>::max());
@@ -56,6 +57,21 @@ std::vector<NodeId> ReadNodes(ByteReader& reader) {
   return nodes;
 }
 
+void AppendTermBoundaries(const std::vector<LogPosition>& boundaries, std::string& output) {
+  if (boundaries.empty()) return;
+  output += kTermBoundariesMarker;
+  AppendVarint(boundaries.size(), output);
+  for (const LogPosition position : boundaries) AppendPosition(position, output);
+}
+
+std::vector<LogPosition> ReadTermBoundaries(ByteReader& reader) {
+  if (!reader.remaining().starts_with(kTermBoundariesMarker)) return {};
+  reader.ReadFixed<char>();
+  std::vector<LogPosition> boundaries(reader.ReadBoundedVarint(kMaxTermBoundaryCount));
+  for (LogPosition& position : boundaries) position = ReadPosition(reader);
+  return boundaries;
+}
+
 std::string EncodeMembership(const Membership& membership) {
   std::string bytes;
   if (membership.IsJoint()) bytes += kJointMarker;
@@ -77,11 +93,15 @@ std::optional<Membership> DecodeMembership(std::string_view bytes) {
 
 void AppendMembershipRecord(const MembershipRecord& record, std::string& output) {
   AppendPosition(record.position, output);
+  AppendTermBoundaries(record.term_boundaries, output);
   output += EncodeMembership(record.membership);
 }
 
 MembershipRecord ReadMembershipRecord(ByteReader& reader) {
-  return {.position = ReadPosition(reader), .membership = ReadMembership(reader)};
+  MembershipRecord record{.position = ReadPosition(reader),
+                          .term_boundaries = ReadTermBoundaries(reader)};
+  record.membership = ReadMembership(reader);
+  return record;
 }
 
 }  // namespace ridgeway::raft

@@ -16,11 +16,15 @@
 namespace ridgeway::raft {
 
 inline constexpr size_t kMaxMemberCount = 64;
+inline constexpr size_t kMaxTermBoundaryCount = 64;  // They fit into a datagram.
 
 // A membership, and a log position at which it is in effect. Empty if none is known.
 struct MembershipRecord {
   LogPosition position;
   Membership membership;
+  // Only in a committed record: the first and the last entries of the latest terms, in order. They
+  // outlive the log, so that another replica can still compare its history with this one.
+  std::vector<LogPosition> term_boundaries;
 };
 
 inline bool ContainsNode(const std::vector<NodeId>& nodes, NodeId node) {
@@ -68,6 +72,9 @@ bool HasQuorum(const Membership& membership, Predicate predicate) {
 
 void AppendNodes(const std::vector<NodeId>& nodes, std::string& output);
 std::vector<NodeId> ReadNodes(ByteReader& reader);
+
+void AppendTermBoundaries(const std::vector<LogPosition>& boundaries, std::string& output);
+std::vector<LogPosition> ReadTermBoundaries(ByteReader& reader);
 
 std::string EncodeMembership(const Membership& membership);
 std::optional<Membership> DecodeMembership(std::string_view bytes);

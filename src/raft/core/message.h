@@ -20,7 +20,8 @@ enum class MessageType : uint8_t {
   // the rejected index and `position` a possible match.
   kAppendReply = 1,
   // `position` is the sender's last; `sequence` is the campaign's term; `nonce` names the campaign.
-  // These four also have the sender's committed position.
+  // These four also have the sender's committed position. In a request, `payload` has its term
+  // boundaries.
   kPreVote = 2,
   kPreVoteReply = 3,  // Echoes `nonce`.
   kVote = 4,          // `position`; `nonce`.
@@ -29,12 +30,14 @@ enum class MessageType : uint8_t {
   // `nonce` names the replica object, and `sequence` is its read ticket.
   kReadRequest = 7,
   // Echoes both. `index` is the read index; `position` is the leader's last; `commit_index`.
+  // After kRecovering, `payload` has the voters.
   kReadReply = 8,
   // `nonce` names the recovery. With kRecovering, the sender may have forgotten entries. This and
   // the reply have the sender's committed position.
   kRecoveryQuery = 9,
   // Echoes `nonce`. `position` and the nodes in `payload` are the sender's newest KnownPosition.
   // Between hosts, the payload of a kDiskEvidence precedes the nodes, with a length prefix.
+  // The sender's term boundaries follow them.
   kRecoveryReply = 10,
   kMembershipQuery = 11,
   kRemoval = 12,  // `payload` is a committed MembershipRecord without the receiver.
@@ -81,6 +84,9 @@ enum MessageFlag : uint16_t {
   kSyncRequested = 1 << 10,  // kAppend: has an entry with ProposalPriority::kUrgent.
   kNeedsEntries = 1 << 11,   // kPositionRequest: asks for the entries after `position`.
   kAppendBufferFull = 1 << 12,  // kAppendReply: the sender drops entries until its disk syncs.
+  kDiskSlow = 1 << 13,          // kAppendReply: a transfer to the sender would take long.
+  kDiskFull = 1 << 14,          // kAppendReply: see Conditions::is_disk_full.
+  kDiskStalled = 1 << 15,       // kAppendReply.
 };
 
 constexpr uint16_t GetFlagIf(bool condition, MessageFlag flag) { return condition ? flag : 0; }

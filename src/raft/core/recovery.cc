@@ -61,7 +61,10 @@ void Recovery::HandleRecoveryReply(NodeId sender, const Message& reply) {
   InsertNode(responders_, sender);
   max_term_ = std::max(max_term_, reply.term);
   // A vote floor from another history would rule out every candidate of this one.
-  if (reply.HasFlag(kDiverged) || state_.ConflictsWith(reply.GetCommittedPosition())) return;
+  if (reply.HasFlag(kDiverged) || state_.ConflictsWith(reply.GetCommittedPosition()) ||
+      state_.ConflictsWithAny(ReadTermBoundaries(reader))) {
+    return;
+  }
   const std::vector<NodeId> previous_peers = ListRequiredPeers();
   newest_report_.Merge({reply.position, std::move(voters)});
   if (ListRequiredPeers() != previous_peers) next_query_time_ = {};

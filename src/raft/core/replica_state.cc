@@ -7,6 +7,7 @@ namespace ridgeway::raft {
 namespace {
 
 constexpr size_t kMaxHeldMessageCount = 256;
+constexpr Duration kMaxWriteLatency = 1s;
 
 }  // namespace
 
@@ -50,6 +51,24 @@ bool ReplicaState::ConflictsWith(LogPosition position) const {
   return !log.Contains(position);
 }
 
+bool ReplicaState::ConflictsWithAny(const std::vector<LogPosition>& positions) const {
+  return std::ranges::any_of(positions,
+                             [this](LogPosition position) { return ConflictsWith(position); });
+}
+
+std::vector<LogPosition> ReplicaState::ListTermBoundaries(LogIndex index) const {
+  std::vector<LogPosition> boundaries = metadata.membership.term_boundaries;
+  for (const LogPosition position : log.ListTermBoundaries(index)) {
+    if (position > (boundaries.empty() ? LogPosition() : boundaries.back())) {
+      boundaries.push_back(position);
+    }
+  }
+  if (boundaries.size() > kMaxTermBoundaryCount) {
+    boundaries.erase(boundaries.begin(), boundaries.end() - kMaxTermBoundaryCount);
+  }
+  return boundaries;
+}
+
 void ReplicaState::MarkDiverged() {
   if (HasDiverged()) return;
   RIDGEWAY_COVER("raft.replica_diverged");
@@ -73,6 +92,7 @@ void ReplicaState::ClearSuspectedDivergence() {
 MembershipRecord ReplicaState::GetCommittedMembership() const {
   MembershipRecord record = log.GetMembershipAt(commit_index);
   record.position = std::max(record.position, log.GetPosition(commit_index));
+  record.term_boundaries = ListTermBoundaries(commit_index);
   return record;
 }
 
@@ -125,6 +145,7 @@ void ReplicaState::BecomeFollower(uint64_t new_term) {
 void ReplicaState::AppendEntry(const EntryView& entry) {
   entry_sequence_ = environment.WriteEntry(log.GetLastIndex() + 1, entry);
   log.Append(entry, entry_sequence_);
+  SampleWrite(entry_sequence_);
 }
 
 void ReplicaState::AdvanceCommitIndex(LogIndex index) {
@@ -135,6 +156,7 @@ void ReplicaState::AdvanceCommitIndex(LogIndex index) {
 void ReplicaState::SaveHardState() {
   saved_commit_index_ = commit_index;
   required_sequence_ = environment.WriteHardState({term, vote, commit_index});
+  SampleWrite(required_sequence_);
 }
 
 // Nothing waits for this write. It lets a restarted replica replay its log before a leader exists.
@@ -146,7 +168,22 @@ void ReplicaState::SaveCommitIndex() {
 
 void ReplicaState::SaveMetadata() { required_sequence_ = environment.WriteMetadata(metadata); }
 
+void ReplicaState::SampleWrite(LogSequence sequence) {
+  if (sampled_sequence_ != 0) return;
+  sampled_sequence_ = sequence;
+  sample_start_time_ = environment.Now();
+}
+
+Duration ReplicaState::GetSyncAllowance() const {
+  const Duration latency = std::min(std::ranges::min(write_latencies_), kMaxWriteLatency);
+  return latency < options.campaign_stagger ? Duration() : 3 * latency;
+}
+
 void ReplicaState::HandleDurable(LogSequence sequence) {
+  if (sampled_sequence_ != 0 && sequence >= sampled_sequence_) {
+    sampled_sequence_ = 0;
+    write_latencies_ = {write_latencies_[1], environment.Now() - sample_start_time_};
+  }
   durable_sequence_ = std::max(durable_sequence_, sequence);
   log.MarkDurable(sequence);
   while (!held_messages_.empty() && held_messages_.front().sequence <= sequence) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <vector>
 
@@ -25,9 +26,11 @@ struct Conditions {
   bool can_lead = true;  // The state machine is loaded, and the node is not stopping.
   bool needs_snapshot = false;
   bool is_disk_stalled = false;
+  bool is_disk_slow = false;
+  bool is_disk_full = false;  // Its last space is for the entries that cannot commit without it.
   bool is_append_buffer_full = false;  // The owner drops appends until the stalled disk syncs.
   bool avoids_leadership = false;      // Clients cannot reach this node, or it lacks CPU time.
-  bool declines_transfers = false;     // Also if a full or slow disk would delay the election.
+  bool declines_transfers = false;     // Also if a full disk would delay the election.
   bool is_read_batch_open = false;     // More reads may join, so only retries are sent.
   bool is_append_batch_open = false;   // More proposals may join, so small appends wait.
   // Until this time no peer counts as unresponsive, since the local event loop itself was delayed.
@@ -59,6 +62,10 @@ class ReplicaState {
 
   // True if a log that has the entry at `position` contradicts this replica's committed entries.
   bool ConflictsWith(LogPosition position) const;
+  bool ConflictsWithAny(const std::vector<LogPosition>& positions) const;
+
+  // See MembershipRecord. Requires base index <= `index` <= commit index.
+  std::vector<LogPosition> ListTermBoundaries(LogIndex index) const;
 
   bool HasDiverged() const { return metadata.divergence == Divergence::kDiverged; }
 
@@ -104,6 +111,10 @@ class ReplicaState {
   bool IsHardStateDurable() const { return durable_sequence_ >= required_sequence_; }
   void HandleDurable(LogSequence sequence);
 
+  // The time that an election or a transfer needs for its syncs, if all disks are as slow as the
+  // local one. Zero if the usual timeouts cover that.
+  Duration GetSyncAllowance() const;
+
   const NodeId self;
   const GroupId group;
   const Options& options;
@@ -134,11 +145,15 @@ class ReplicaState {
     std::string payload;  // Replaces that of `message`.
   };
 
+  void SampleWrite(LogSequence sequence);
   void SendAfterWrite(LogSequence sequence, NodeId peer, const Message& message);
 
   LogSequence required_sequence_ = 0;
   LogSequence entry_sequence_ = 0;
   LogSequence durable_sequence_ = 0;
+  LogSequence sampled_sequence_ = 0;  // 0 unless a write is being timed.
+  TimePoint sample_start_time_;
+  std::array<Duration, 2> write_latencies_{};  // One slow write is only a stall.
   LogIndex saved_commit_index_ = 0;
   std::deque<HeldMessage> held_messages_;
 };

@@ -32,7 +32,21 @@ void Replicator::Flush() {
   for (Progress& follower : followers_) Replicate(follower);
 }
 
+bool Replicator::ShouldSpareFullDisk(const Progress& follower) {
+  return follower.HasFlag(kDiskFull) && HasQuorum(state_.GetMembership(), [&](NodeId voter) {
+           if (voter == state_.self) return !state_.conditions.is_disk_stalled;
+           const Progress& other = *FindFollower(voter);
+           return other.is_active && !other.HasFlag(kRecovering) && !other.HasFlag(kDiskFull) &&
+                  !other.HasFlag(kDiskStalled);
+         });
+}
+
 void Replicator::Replicate(Progress& follower) {
+  if (ShouldSpareFullDisk(follower)) {
+    RIDGEWAY_COVER("raft.full_follower_spared");
+    if (follower.is_reply_needed) SendAppend(follower, 0);
+    return;
+  }
   const bool lacks_entries =
       follower.next_index <= state_.log.GetBase().index || follower.has_unreadable_entries;
   if ((lacks_entries || follower.HasFlag(kNeedsSnapshot)) && follower.is_active &&

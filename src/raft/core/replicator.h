@@ -40,6 +40,7 @@ class Replicator {
 
  private:
   void Replicate(Progress& follower);
+  bool ShouldSpareFullDisk(const Progress& follower);
   bool ShouldSendEntries(const Progress& follower) const;
   void SendCachedEntries(Progress& follower);
   bool ShouldSendDatagram(const Progress& follower) const;

@@ -212,10 +212,11 @@ void HostedReplica::UpdateConditions() {
   conditions.can_lead = snapshots_.HasState() && !GetHost().is_stopping;
   conditions.is_disk_stalled = GetHost().is_disk_stalled;
   conditions.is_append_buffer_full = IsAppendBufferFull();
+  conditions.is_disk_full = GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
   conditions.avoids_leadership =
       GetHost().avoids_leadership || GetHost().loop.Now() < avoids_leadership_until_;
-  conditions.declines_transfers = conditions.avoids_leadership || GetHost().is_disk_slow ||
-                                  GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
+  conditions.declines_transfers = conditions.avoids_leadership || conditions.is_disk_full;
+  conditions.is_disk_slow = GetHost().is_disk_slow;
   conditions.suspicion_time = GetHost().suspicion_time;
   conditions.round_trip = GetHost().round_trip;
 }

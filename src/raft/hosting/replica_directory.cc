@@ -157,6 +157,9 @@ void ReplicaDirectory::AnswerRecoveryQuery(NodeId sender, const DiskVersion& dis
   std::string payload;
   AppendBytes(host_.rollback_detector.EncodeEvidence(sender, disk_version), payload);
   AppendNodes(newest.voters, payload);
+  if (replica != nullptr) {
+    AppendTermBoundaries(replica->GetState().ListTermBoundaries(reply.commit_index), payload);
+  }
   reply.payload = payload;
   if (replica == nullptr || !query.HasFlag(kRecovering)) return host_.outbox.Add(sender, reply);
   replica->UpdateConsensus().SendWhenEntriesDurable(sender, reply);
@@ -183,7 +186,7 @@ void ReplicaDirectory::HandleRemoval(HostedReplica& replica, const Message& remo
   // A newer membership in the local log means that this node may have been added since.
   if (!reader.ok() || IsMember(record.membership, host_.node) ||
       state.log.GetLatestMembership().position > record.position ||
-      !replica.UpdateConsensus().PrepareToDiscardEntries()) {
+      !replica.UpdateConsensus().PrepareToDiscardEntries(record)) {
     return;
   }
   RIDGEWAY_COVER("raft.replica_removed");

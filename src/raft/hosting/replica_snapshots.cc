@@ -39,6 +39,12 @@ Status CheckLoadedPosition(const ReplicaState& state, LogPosition position) {
   return Status();
 }
 
+// Empty unless `block` is the header.
+MembershipRecord ReadHistory(const Message& block) {
+  if (block.sequence != 0) return {};
+  return DecodeSnapshotHeader(block.payload, block.group).value_or(SnapshotHeader()).membership;
+}
+
 }  // namespace
 
 ReplicaSnapshots::ReplicaSnapshots(HostContext& host, Consensus& consensus,
@@ -228,7 +234,8 @@ void ReplicaSnapshots::HandleMessage(NodeId sender, const Message& message) {
     if (transfer != senders_.end()) transfer->second.HandleReply(message);
   } else if (message.type == MessageType::kSnapshotRequest) {
     HandleRequest(sender, message);
-  } else if (message.term >= state_.term && consensus_.PrepareToDiscardEntries()) {
+  } else if (message.term >= state_.term &&
+             consensus_.PrepareToDiscardEntries(ReadHistory(message))) {
     consensus_.AdoptTerm(message.term);  // A leader of an earlier term may contradict the snapshot.
     const LogIndex min_index =
         std::max(state_.conditions.applied_index + 1, state_.log.GetBase().index);
@@ -376,7 +383,9 @@ void ReplicaSnapshots::SendSnapshotReply(NodeId peer, const Message& reply) {
 
 SnapshotHeader ReplicaSnapshots::DescribeAppliedState() const {
   const LogIndex index = state_.conditions.applied_index;
-  return {state_.group, state_.log.GetPosition(index), state_.log.GetMembershipAt(index)};
+  MembershipRecord membership = state_.log.GetMembershipAt(index);
+  membership.term_boundaries = state_.ListTermBoundaries(index);
+  return {state_.group, state_.log.GetPosition(index), std::move(membership)};
 }
 
 Status ReplicaSnapshots::Install(SnapshotImage& image) {

@@ -20,6 +20,8 @@ constexpr size_t kMaxPeerCount = 4096;
 // In a log that is not idle, a save shares the commit of other writes.
 constexpr Duration kBusySaveInterval = 100ms;
 constexpr Duration kIdleSaveInterval = 1s;
+// Otherwise the saves would use the last space within minutes, and then end, as would elections.
+constexpr Duration kFullDiskSaveInterval = 10min;
 constexpr Duration kEvidenceSendInterval = 100ms;
 
 constexpr uint64_t kNoncesPerMillisecond = 1 << 22;
@@ -146,7 +148,8 @@ void RollbackDetector::Save() {
 }
 
 void RollbackDetector::SaveIfDue(bool is_stopping) {
-  const Duration interval = log_.IsIdle() ? kIdleSaveInterval : kBusySaveInterval;
+  Duration interval = log_.IsIdle() ? kIdleSaveInterval : kBusySaveInterval;
+  if (log_.GetSpaceLevel() == SpaceLevel::kNoWrites) interval = kFullDiskSaveInterval;
   const bool is_periodic_save_due = has_unsaved_positions_ && durable_sequence_ >= save_sequence_ &&
                                     (is_stopping || loop_.Now() >= save_time_ + interval);
   if (has_unsaved_boots_ || is_periodic_save_due) Save();

@@ -37,7 +37,7 @@ class RollbackDetector {
   // Writes the metadata. Required before any other write of a boot.
   void Save();
 
-  // Writes new evidence: that of a new boot at once, and other within a second.
+  // Writes new evidence: that of a new boot at once, and other within a second if there is space.
   void SaveIfDue(bool is_stopping);
 
   // Requires each call of SharedLog::Handler::OnLogDurable.

@@ -31,8 +31,15 @@ class FullDiskTest : public ClusterFixture {
         << GetStatus().DebugString();
   }
 
-  void StartSingleNode() {
-    StartCluster({.node_count = 1, .configure_node = [](size_t, NodeOptions& options) {
+  uint64_t GetReserveBytes(size_t index) {
+    Disk& disk = cluster_->GetMachine(index).GetDisk();
+    return *(*disk.Open("reserve", FileSystem::OpenMode::kExisting))->GetSize();
+  }
+
+  void StartSingleNode() { StartWithLargeBlocks(1); }
+
+  void StartWithLargeBlocks(size_t node_count) {
+    StartCluster({.node_count = node_count, .configure_node = [](size_t, NodeOptions& options) {
                     options.log.block_bytes = 4096;
                   }});
     ASSERT_EQ(Create("/file"), ErrorCode::kOk);
@@ -46,6 +53,18 @@ class FullDiskTest : public ClusterFixture {
       if (Await(update_file) != ErrorCode::kOk) return;
     }
     FAIL() << "the log did not fill up";
+  }
+
+  void ReachLastSpaceLevel() {
+    const auto delete_file = [&](auto done) { client_->Delete("/missing", {}, done); };
+    for (int count = 0; count < 10'000; ++count) {
+      SetFreeBytes(0, 0);
+      if (Await(delete_file) != ErrorCode::kNotFound) break;
+      simulator_.RunFor(200ms);
+    }
+    ASSERT_EQ(cluster_->FindMember(0)->replicas().host().GetLog().GetSpaceLevel(),
+              SpaceLevel::kNoWrites);
+    ASSERT_GT(GetReserveBytes(0), 16 << 10);  // The size at which commits stop.
   }
 };
 
@@ -84,6 +103,45 @@ TEST_P(FullDiskTest, WritesResumeAfterATimeWithoutInodes) {
   GetDiskConditions(0).has_free_inodes = true;
   simulator_.RunFor(10s);
   EXPECT_EQ(Create("/new"), ErrorCode::kOk);
+}
+
+TEST_P(FullDiskTest, AdministrativeRequestsLeaveTheReserveForElections) {
+  StartSingleNode();
+  ASSERT_NO_FATAL_FAILURE(ReachLastSpaceLevel());
+  const uint64_t reserve_bytes = GetReserveBytes(0);
+  pb::ControlRequest request;
+  request.mutable_relay()->set_shard(kFirstShard);
+  request.mutable_relay()->mutable_request()->mutable_begin_cut()->set_shard_count(1);
+  for (int count = 0; count < 20; ++count) {
+    const Result<pb::ControlReply> reply = cluster_->Control(request);
+    ASSERT_TRUE(reply.ok()) << reply.status().ToString();
+    ASSERT_EQ(static_cast<ErrorCode>(reply->relay().error()), ErrorCode::kNoSpace);
+  }
+  EXPECT_EQ(GetReserveBytes(0), reserve_bytes);
+}
+
+TEST_P(FullDiskTest, PeriodicEntriesLeaveTheReserveForElections) {
+  StartSingleNode();
+  FillDirectory("/tree");
+  ASSERT_EQ(Await([&](auto done) { client_->RemoveTree("/tree", {}, done); }), ErrorCode::kOk);
+  simulator_.RunFor(10min);
+  ASSERT_NO_FATAL_FAILURE(ReachLastSpaceLevel());
+  const uint64_t reserve_bytes = GetReserveBytes(0);
+  simulator_.RunFor(30min);
+  EXPECT_EQ(GetReserveBytes(0), reserve_bytes);
+}
+
+TEST_P(FullDiskTest, WritesThatTheOtherReplicasCommitLeaveTheReserveForElections) {
+  StartWithLargeBlocks(3);
+  const size_t full_index = GetLeaderIndex(kFirstShard);
+  const uint64_t full_reserve_bytes = GetReserveBytes(full_index);
+  for (int count = 0; count < 100; ++count) {
+    SetFreeBytes(full_index, 0);
+    ASSERT_EQ(Await([&](auto done) { client_->Update("/file", {.size = 1}, done); }),
+              ErrorCode::kOk);
+    simulator_.RunFor(200ms);
+  }
+  EXPECT_GT(GetReserveBytes(full_index), full_reserve_bytes / 16);
 }
 
 TEST_P(FullDiskTest, FirstCreateOfANewClientIsRefused) {

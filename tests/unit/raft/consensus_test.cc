@@ -118,7 +118,8 @@ TEST(ConsensusTest, EntryOfAnEarlierTermIsNotCommittedByCountingReplicas) {
   group.Campaign(3);
   group.SetFilter([](const Envelope& envelope) {
     const Message message = envelope.Decode();
-    return envelope.sender != 3 && (message.payload.empty() || message.position.index < 3);
+    return envelope.sender != 3 && (message.type != MessageType::kAppend ||
+                                    message.payload.empty() || message.position.index < 3);
   });
   group.Campaign(1);
   group.Tick(1);

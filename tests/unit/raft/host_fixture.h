@@ -18,7 +18,8 @@ inline Options MakeSmallLogOptions() {
 // Four nodes, and one group on the first three that node 1 leads.
 class HostTest : public testing::Test {
  protected:
-  explicit HostTest(const Options& options = MakeSmallLogOptions()) : cluster(1, 4, options) {}
+  explicit HostTest(const Options& options = MakeSmallLogOptions(), NodeId node_count = 4)
+      : cluster(1, node_count, options) {}
 
   void SetUp() override {
     cluster.Bootstrap(kGroup, {1, 2, 3});

@@ -169,6 +169,8 @@ TEST_F(RollbackTest, VoteFloorExcludesEntriesThatAPowerLossDrops) {
 // without it. Each of the two histories starts with an election.
 class UnwitnessedRollbackTest : public HostTest {
  protected:
+  using HostTest::HostTest;
+
   void ForkHistory(size_t lost_command_count, size_t later_command_count) {
     RunFor(3s);
     for (const NodeId node : {1, 2, 3}) cluster.GetMachine(node).LosePower();
@@ -188,11 +190,13 @@ class UnwitnessedRollbackTest : public HostTest {
 
   // The witness replays its own history, which the checker must not compare with the new one.
   void RestartWitness() {
-    cluster.GetMachine(1).Kill();
+    for (const NodeId node : witnesses_) cluster.GetMachine(node).Kill();
     ASSERT_THAT(cluster.GetHistory(kGroup).violations, testing::IsEmpty());
     const GroupHistory history = cluster.GetHistory(kGroup);
-    Isolate(1);
-    StartNode(1);
+    for (const NodeId node : witnesses_) {
+      Isolate(node);
+      StartNode(node);
+    }
     RunFor(100ms);
     cluster.GetHistory(kGroup) = history;
     cluster.GetNetwork().Heal();
@@ -203,7 +207,8 @@ class UnwitnessedRollbackTest : public HostTest {
     for (int start_count = 0; start_count < 2; ++start_count) {
       RestartWitness();
       EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
-      EXPECT_TRUE(cluster.GetStatus(2, kGroup).has_resumed_from_old_disk);
+      EXPECT_EQ(cluster.GetStatus(2, kGroup).has_resumed_from_old_disk,
+                cluster.GetMachine(2).IsRunning());
       const GroupStatus status = cluster.GetStatus(1, kGroup);
       EXPECT_TRUE(status.has_diverged);
       EXPECT_EQ(status.last_term, witness_status_.last_term);
@@ -212,6 +217,7 @@ class UnwitnessedRollbackTest : public HostTest {
     }
   }
 
+  std::vector<NodeId> witnesses_{1};
   GroupStatus witness_status_;
 };
 
@@ -277,6 +283,57 @@ TEST_F(UnwitnessedRollbackTest, ReplacedWitnessKeepsItsLogAfterTheOldDiskHasRest
         return message.source != cluster.GetAddress(2) ||
                message.destination != cluster.GetAddress(1) || cluster.GetSimulator().Now() >= end;
       });
+  ExpectWitnessToKeepItsLog();
+}
+
+TEST_F(UnwitnessedRollbackTest, WitnessRefusesASnapshotWhileTheOldDiskIsDown) {
+  ForkHistory(5, 2000);
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 3, 4}));
+  cluster.GetMachine(2).Kill();
+  RunFor(1s);
+  ExpectWitnessToKeepItsLog();
+}
+
+TEST_F(UnwitnessedRollbackTest, WitnessRefusesItsRemovalWhileTheOldDiskIsDown) {
+  ForkHistory(5, 2000);
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {2, 3, 4}));
+  for (const NodeId node : {2, 3, 4}) cluster.GetMachine(node).Kill();
+  for (const NodeId node : {3, 4}) StartNode(node);
+  RunFor(1s);
+  ExpectWitnessToKeepItsLog();
+}
+
+class FiveVoterRollbackTest : public UnwitnessedRollbackTest {
+ protected:
+  FiveVoterRollbackTest() : UnwitnessedRollbackTest(MakeSmallLogOptions(), 5) {}
+};
+
+// Node 3 keeps its term with nodes 2 and 4. The witness has a later term and has compacted its log.
+TEST_F(FiveVoterRollbackTest, WitnessDoesNotReplaceTheHistoryOfAPausedLeader) {
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 2, 3, 4, 5}));
+  cluster.FindGroup(1, kGroup)->TransferLeadership(3);
+  RunFor(3s);
+  const uint64_t term = cluster.GetStatus(3, kGroup).term;
+  cluster.GetMachine(3).Pause();
+  Isolate(3);
+  cluster.GetMachine(4).Kill();
+  const simulation::DiskImage image = GetDisk(2).CopyImage();
+  const GroupHistory common_history = cluster.GetHistory(kGroup);
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 2000));
+  RunFor(3s);
+  witness_status_ = cluster.GetStatus(1, kGroup);
+  for (const NodeId node : {1, 2, 5}) cluster.GetMachine(node).LosePower();
+  cluster.GetNetwork().Heal();
+  GetDisk(2).RollBack(image);
+  cluster.GetHistory(kGroup) = common_history;
+  StartNode(2);
+  StartNode(4);
+  RunFor(170ms);
+  cluster.GetMachine(3).Resume();
+  RunFor(1s);
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 5));
+  ASSERT_EQ(cluster.GetStatus(3, kGroup).term, term);
+  witnesses_ = {1, 5};
   ExpectWitnessToKeepItsLog();
 }
 

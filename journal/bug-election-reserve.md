@@ -1,0 +1,19 @@
+# Entries used up the space that is kept for elections
+
+**Found by** the operations tester, a model: after about 90 backups on full disks, a restart left a shard without a leader.
+
+**Cause.** Only client writes obeyed level 3. These did not:
+
+| Source | Now at level 3 |
+| --- | --- |
+| Cuts, other administrative commands, prepares, quota changes, acknowledgements of garbage | Fail with `no_space` |
+| The watermark (every 15 s while there is trash), and steps that reclaim entries | Wait |
+| The controller's issue time (every two minutes) | Waits |
+| Writes of another shard, whose majority has space | Its leader sends the full replica no entries, and a full leader hands over |
+| The evidence that a witness saves about its peers' disks, once a second. Only the test showed this one | Every 10 minutes, and at a stop |
+
+Still logged: whatever ends a transaction, repairs, garbage settings and timestamps, and the controller's other changes, such as key rotations. They protect data or are rare, but can use up the reserve over days.
+
+**Tests.** `FullDiskTest.*LeaveTheReserveForElections`.
+
+**Cost.** No backup or `admin check` while a shard's majority is at level 3. A budget of some cuts was rejected: each new leader would start with a new one. A full witness that crashes can forget 10 minutes of evidence.

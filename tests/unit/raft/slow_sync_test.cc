@@ -1,0 +1,42 @@
+#include "unit/raft/host_fixture.h"
+
+namespace ridgeway::raft {
+namespace {
+
+class SlowSyncTest : public HostTest {
+ protected:
+  void SlowDownDisks(Duration latency) {
+    for (NodeId node = 1; node <= 4; ++node) {
+      GetDisk(node).GetConditions() = {.min_latency = latency, .max_latency = latency + 10ms};
+    }
+    for (int count = 0; count < 5; ++count) ASSERT_TRUE(cluster.CommitCommands(kGroup, 1, 30s));
+  }
+};
+
+TEST_F(SlowSyncTest, LeaderHandsOverDuringWrites) {
+  SlowDownDisks(100ms);
+  const NodeId leader = cluster.FindLeader(kGroup);
+  std::vector<NodeId> target{1, 2, 3, 4};
+  std::erase(target, leader);
+  for (int count = 0; count < 1000 && cluster.FindGroup(leader, kGroup) != nullptr; ++count) {
+    if (const NodeId node = cluster.FindLeader(kGroup); node != kNoNode) {
+      cluster.FindStateMachine(node, kGroup)->Propose(cluster.MakeCommand());
+      cluster.FindGroup(node, kGroup)->StepTowardVoters(target, {});
+    }
+    RunFor(10ms);
+  }
+  EXPECT_EQ(cluster.FindGroup(leader, kGroup), nullptr);
+}
+
+TEST_F(SlowSyncTest, FailoverTakesOneTerm) {
+  SlowDownDisks(300ms);
+  const NodeId leader = cluster.FindLeader(kGroup);
+  ASSERT_NE(leader, kNoNode);
+  const uint64_t term = cluster.GetStatus(leader, kGroup).term;
+  cluster.GetMachine(leader).Kill();
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 1, 4s));
+  EXPECT_EQ(cluster.GetStatus(cluster.FindLeader(kGroup), kGroup).term, term + 1);
+}
+
+}  // namespace
+}  // namespace ridgeway::raft
