@@ -20,6 +20,3 @@ throttled stream now also has a window of 64 chunks, and none failed.
 **Tests.** `EndsAlthoughUpdatesExceedTheRateOfTheStream`. `QueuedEffectsStayWithinTheSourcesBudget` expected the abort, and now expects that the budget is never exceeded.
 
 **Cost.** Such writes get half of the stream's rate until the migration ends.
-
-**Not fixed.** With 3,000 clients on an overloaded shard, a write still
-waits for its send interval for over 500 ms (`KnownOverloadedMigrationIssueTest`); [the earlier attempts](write-deadline.md) stand, and no new one was made.

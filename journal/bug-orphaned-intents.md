@@ -13,3 +13,6 @@ reads that each still exists. The abort of an import is void if its last chunk i
 **Test.** `TransactionProgressTest.PinOfASilentCoordinatorExpires` and `ImportOfASilentSourceExpires`.
 
 **Cost.** A cut holds writes for one more round trip.
+
+**Not fixed.** An import that has voted cannot expire, so it blocks other chunked migrations to its destination until its source answers. The history tester, a model, found that by reading.
+No fix was tried: the abort of an import discards its whole range, which a second import could have filled meanwhile. `KnownIssueImportInDoubtBlocksOtherMigrationsToItsDestination` is expected to fail.

@@ -16,6 +16,13 @@ constexpr uint64_t kMaxEffectLimitBytes = 64 << 20;
 constexpr Duration kMinProgressTimeout = 1s;
 // By then a busy client has learnt the new route from the route feed.
 constexpr Duration kFenceDuration = 2s;
+// A step of the hold may take this many times its measured latency.
+constexpr int kStepTimeoutFactor = 3;
+
+// Such a latency counts only after a second sample, since one may include a pause or a failover.
+bool ExtendsHold(Duration latency) {
+  return kStepTimeoutFactor * latency > Migration::kMaxHoldTime;
+}
 
 }  // namespace
 
@@ -148,6 +155,10 @@ void Migration::ThrottleWrites(uint64_t memory_limit_bytes) {
 // hold.
 bool Migration::IsReadyForHold() const {
   if (!reader_->done() || boundaries_.size_bytes() >= kChunkBytes) return false;
+  if (ExtendsHold(open_latency_) && sender_->latency() == Duration::max() &&
+      sender_->GetUnacknowledgedCount() > 0) {
+    return false;
+  }
   return (effect_chunks_.empty() && sender_->GetUnacknowledgedCount() <= 1) ||
          sender_->CanDeliverWithin(effect_chunks_.size(), kMaxHoldTime / 5);
 }
@@ -197,7 +208,10 @@ void Migration::RequestHold(const Partition& partition) {
   }
   if (context_.state.HasIntentOn(partition, last_awaited_intent_id_)) return;
   hold_timer_.Cancel();
-  intent_wait_time_ = context_.loop.Now() - step_start_time_;
+  const Duration wait_time = context_.loop.Now() - step_start_time_;
+  const bool needs_second_sample = !intent_wait_time_ && ExtendsHold(wait_time);
+  intent_wait_time_ = std::min(wait_time, intent_wait_time_.value_or(wait_time));
+  if (needs_second_sample) return RequestHold(partition);
   is_hold_requested_ = true;
   pb::ShardCommand command;
   command.set_hold_export(id_.number());
@@ -207,14 +221,13 @@ void Migration::RequestHold(const Partition& partition) {
   }));
 }
 
-// Runs again after each step of the hold. The next step gets three times its measured latency.
+// Runs again after each step of the hold.
 void Migration::StartHoldTimer() {
   const TimePoint now = context_.loop.Now();
   if (!held_at_) held_at_ = now;
-  // One sample may include a pause or a failover.
   Duration latency = sender_ ? std::min(open_latency_, sender_->latency()) : 0ns;
-  if (!are_boundaries_final_) latency = std::max(latency, intent_wait_time_);
-  hold_timer_.Start(std::max(*held_at_ + kMaxHoldTime - now, 3 * latency), [this] {
+  if (!are_boundaries_final_) latency = std::max(latency, intent_wait_time_.value_or(0ns));
+  hold_timer_.Start(std::max(*held_at_ + kMaxHoldTime - now, kStepTimeoutFactor * latency), [this] {
     RIDGEWAY_COVER("shard.hold_timed_out");
     const Partition* partition = context_.state.FindExportedPartition(id_.number());
     const bool has_intent = partition != nullptr && context_.state.HasIntentOn(*partition);

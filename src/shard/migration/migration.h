@@ -67,8 +67,8 @@ class Migration final : public Preparation {
   const ShardId destination_;
   const Duration progress_timeout_;
   TimePoint step_start_time_;
-  Duration open_latency_{};      // Of step 1.
-  Duration intent_wait_time_{};  // For the intents that preceded the hold.
+  Duration open_latency_{};                   // Of step 1.
+  std::optional<Duration> intent_wait_time_;  // For the intents that preceded the hold.
   bool is_inline_ = false;
   std::unique_ptr<ChunkSender> sender_;  // Set after step 1.
   std::optional<SubtreeReader> reader_;

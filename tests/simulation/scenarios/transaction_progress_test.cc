@@ -2,6 +2,7 @@
 // requests that need it.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "shard/load/fragment_planner.h"
 #include "simulation/scenarios/scenario.h"
@@ -308,6 +309,44 @@ TEST_F(TransactionProgressTest, ImportOfASilentSourceExpires) {
   EXPECT_TRUE(test_.FindLeaderState(4)->CanImport());
   test_.UnblockCalls();
   test_.Wait(migration);
+}
+
+TEST_F(TransactionProgressTest, KnownIssueImportInDoubtBlocksOtherMigrationsToItsDestination) {
+  const Future first_migration = test_.StartMigrate("/project/b", 4);
+  test_.WaitForState(4, [](const ShardState& state) {
+    return state.intents.import() != nullptr && state.intents.import()->staged().has_prepared();
+  });
+  test_.BlockCalls([](ShardId shard, const pb::ShardCommand& command) {
+    const auto& resolves = command.resolve_batch().resolves();
+    return shard == 3 || (!resolves.empty() && resolves[0].transaction().coordinator() == 3);
+  });
+  const Future second_migration = test_.StartMigrate("/project/a", 4);
+  test_.simulator().RunFor(8s);
+  const bool has_ended = second_migration->has_value();
+  test_.UnblockCalls();
+  ASSERT_EQ(test_.Wait(first_migration), kOk);
+  ASSERT_EQ(test_.Wait(second_migration), kOk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_ended), "has_ended");
+}
+
+TEST_F(TransactionProgressTest, OneSlowRenameDoesNotLengthenTheHoldOfAMigration) {
+  test_.MkdirOnShard("/project/c", 5);
+  std::set<ShardId> silent_shards = {2, 5};
+  test_.BlockCalls([&](ShardId shard, const pb::ShardCommand& command) {
+    const auto& resolves = command.resolve_batch().resolves();
+    return silent_shards.contains(resolves.empty() ? shard
+                                                   : resolves[0].transaction().coordinator());
+  });
+  test_.Create("/project/a/first");
+  test_.Create("/project/c/second");
+  ASSERT_EQ(test_.Wait(test_.StartRename("/project/a/first", "/project/b/first")), kOk);
+  const Future migration = test_.StartMigrate("/project/b", 4);
+  test_.simulator().RunFor(300ms);
+  ASSERT_EQ(test_.Wait(test_.StartRename("/project/c/second", "/project/b/second")), kOk);
+  silent_shards.erase(2);
+  EXPECT_LT(MeasureCreates("/project/b"), 300ms);
+  test_.UnblockCalls();
+  EXPECT_EQ(test_.Wait(migration), kOk);
 }
 
 TEST_F(TransactionProgressTest, MigrationHoldsNoWritesWhileARenameIsInDoubt) {
