@@ -51,25 +51,26 @@ Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const No
   ScheduleRound(/*is_urgent=*/false);
 }
 
-void Balancer::AddHints(pb::ReportReply& reply) const {
-  if (editor_.map().settings().balancer_enabled()) *reply.mutable_hints() = hints_;
+void Balancer::AddHints(pb::ReportReply& reply) {
+  if (!editor_.map().settings().balancer_enabled()) return;
+  *reply.mutable_hints() = hints_;
+  hint_time_ = context_.loop.Now();
 }
 
 // A node ignores the reply to a report once it has sent the next, so no earlier hints can follow.
-void Balancer::PollNodes(TimePoint start_time, Task done) {
+void Balancer::WaitForNodes(Task done) {
   const auto may_split = [this](const auto& item) {
     const ReportTable::NodeEntry* entry = tracker_.reports().FindNode(item.first);
     return item.second.up() && (entry == nullptr || entry->report.splits_hot_directories());
   };
   if (editor_.map().settings().balancer_enabled() ||
-      (tracker_.HaveRunningNodesReportedSince(start_time) &&
+      (tracker_.HaveRunningNodesReportedSince(hint_time_) &&
        std::ranges::none_of(editor_.map().nodes(), may_split))) {
     return done();
   }
-  context_.loop.StartTimer(kNodePollInterval,
-                           guard_.Wrap([this, start_time, done = std::move(done)]() mutable {
-                             PollNodes(start_time, std::move(done));
-                           }));
+  context_.loop.StartTimer(kNodePollInterval, guard_.Wrap([this, done = std::move(done)]() mutable {
+    WaitForNodes(std::move(done));
+  }));
 }
 
 void Balancer::ScheduleRound(bool is_urgent) {

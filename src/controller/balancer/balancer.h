@@ -19,7 +19,7 @@ class Balancer {
   Balancer(const ControllerContext& context, MapEditor& editor, const NodeTracker& tracker,
            const std::deque<pb::Event>& earlier_events);
 
-  void AddHints(pb::ReportReply& reply) const;
+  void AddHints(pb::ReportReply& reply);
 
   // Adopts the cooldowns of `event`.
   void ObserveEvent(const pb::Event& event);
@@ -31,12 +31,11 @@ class Balancer {
 
   // While the balancer is off, delays `done` until each node that is up has stopped splitting hot
   // directories.
-  void WaitForNodes(Task done) { PollNodes(context_.loop.Now(), std::move(done)); }
+  void WaitForNodes(Task done);
 
  private:
   using ActionPointer = std::shared_ptr<const BalancerAction>;
 
-  void PollNodes(TimePoint start_time, Task done);
   void ScheduleRound(bool is_urgent);
   void StartRound();
   void FinishRound(std::vector<BalancerAction> actions, const pb::ChangeStamp& stamp);
@@ -56,6 +55,7 @@ class Balancer {
   bool is_round_running_ = false;
   std::vector<Task> pending_updates_;
   pb::BalancerHints hints_;
+  TimePoint hint_time_ = context_.loop.Now();  // No leader has sent hints since.
   TimePoint last_round_;
   TimePoint next_round_ = TimePoint::max();
   Timer timer_;
