@@ -187,7 +187,9 @@ void MarkRemoved(pb::NodeRecord& node) {
   node.set_lifecycle(pb::NodeRecord::REMOVED);
   node.set_up(false);
   node.clear_is_removal_pending();
+  const std::string boot_id = node.process().boot_id();  // For ClockAttribution::IsLastHost.
   node.clear_process();
+  if (!boot_id.empty()) node.mutable_process()->set_boot_id(boot_id);
 }
 
 std::vector<NodeId> GetReplicaNodes(const pb::GroupRecord& group) {

@@ -24,6 +24,27 @@ std::string_view ClockAttribution::GetClockName(NodeId node) const {
   return record == nullptr ? std::string_view() : GetAttribute(*record, scope_);
 }
 
+bool ClockAttribution::IsLastHost() const {
+  if (!IsMember(local_node_)) return false;
+  const pb::NodeRecord& local = *copy_.map().FindNode(local_node_);
+  const bool has_one_name = scope_ == Scope::kNode || scope_ == Scope::kOnlyNode;
+  bool has_lost_host = false;
+  for (const auto& [id, node] : copy_.map().nodes()) {
+    const std::string_view boot_id = GetAttribute(node, Scope::kBootId);
+    const bool has_other_boot_id = !boot_id.empty() && boot_id != local_boot_id_;
+    if (node.lifecycle() == pb::NodeRecord::REMOVED) {
+      has_lost_host |=
+          has_other_boot_id || (has_one_name && (node.failure_domain() != local.failure_domain() ||
+                                                 GetIpAddress(node) != GetIpAddress(local)));
+    } else if (IsClusterMember(node) && has_other_boot_id) {
+      if (node.up()) return false;
+      // It may also be a local container that has not started since a reboot.
+      has_lost_host |= scope_ == Scope::kBootId;
+    }
+  }
+  return has_lost_host;
+}
+
 ClockAttribution::Scope ClockAttribution::FindScope() const {
   const pb::NodeRecord* local = copy_.map().FindNode(local_node_);
   if (local == nullptr) return Scope::kDomain;

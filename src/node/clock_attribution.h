@@ -35,6 +35,10 @@ class ClockAttribution {
 
   bool IsOnlyNode() const { return scope_ == Scope::kOnlyNode; }
 
+  // True if the cluster has had other hosts, and now runs on the local one alone. Its clock may be
+  // one that the others had outvoted.
+  bool IsLastHost() const;
+
   // The result is valid until the cluster map or a boot id changes.
   std::string_view GetClockName(NodeId node) const;
 

@@ -18,6 +18,12 @@ constexpr Duration kReadingLifetime = 30s;
 constexpr Duration kMaxBoundReadingAge = 3s;
 constexpr int kRateErrorDivisor = 8;
 
+// A shard lowers a timestamp with this date as soon as it has a closer bound.
+constexpr Duration kDistantFuture = std::chrono::years(250);
+
+// A smaller step of the issue time only aligns it with another node's.
+constexpr Duration kMaxSteadyStep = 10ms;
+
 // With its own, a node has the three failure domains that a median needs.
 constexpr size_t kSuccessorDomainCount = 2;
 
@@ -77,6 +83,9 @@ Duration ClockSynchronizer::GetWallTime(TimePoint now) const {
 
 std::optional<TimeBounds> ClockSynchronizer::GetWallTimeBounds(TimePoint now) const {
   if (!attribution_.IsScopeCurrent()) return std::nullopt;  // The map changed after the estimate.
+  if (attribution_.IsLastHost() && !IsBugInjected("last_host_trusts_its_clock")) {
+    return TimeBounds{.latest = kDistantFuture, .steady_duration = now - issue_time_stepped_at_};
+  }
   ValuesByClock earliest = {
       {attribution_.GetClockName(messenger_.local_node()), {Duration(loop_.GetWallTimeNs())}}};
   ValuesByClock latest = earliest;
@@ -104,6 +113,7 @@ void ClockSynchronizer::AdvanceIssueTime(int64_t time_us) {
   const int64_t step_us = time_us - GetIssueTimeUs(loop_.Now());
   if (step_us <= 0) return;
   issue_offset_us_ += step_us;
+  if (step_us > kMaxSteadyStep / 1us) issue_time_stepped_at_ = loop_.Now();
   if (step_us > kMaxClockSkew / 1us) timer_.Start({}, [this] { RunRound(); });
 }
 
@@ -254,6 +264,7 @@ void ClockSynchronizer::EstimateWallTime() {
   }
   const int64_t issue_time_us =
       std::max(GetIssueTimeUs(now), copy_.map().settings().min_issue_time_us());
+  if (issue_time_us - GetIssueTimeUs(now) > kMaxSteadyStep / 1us) issue_time_stepped_at_ = now;
   issue_offset_us_ = issue_time_us - now.time_since_epoch() / 1us;
   // If no node has a confirmed estimate, the only evidence is the issue time from the logs: a clock
   // that is behind it is wrong.
@@ -279,7 +290,12 @@ void ClockSynchronizer::EstimateWallTime() {
   has_wall_time_ |= is_confirmed_ || has_enough_clocks;
   // The nodes of one host must not make their clock the evidence for a later tie.
   if (has_enough_clocks) {
-    AdvanceIssueTime((now.time_since_epoch() + std::min(medians.lower, wall_offset_)) / 1us);
+    const int64_t time_us = (now.time_since_epoch() + std::min(medians.lower, wall_offset_)) / 1us;
+    // On the last host, each step restarts all delays, so the error of a reading must cause none.
+    const int64_t step_us = time_us - issue_time_us;
+    if (step_us > kMaxClockSkew / 1us || (step_us > 0 && !attribution_.IsLastHost())) {
+      AdvanceIssueTime(time_us);
+    }
   }
   if (on_estimated_) on_estimated_(*this);
 }

@@ -83,6 +83,7 @@ class ClockSynchronizer final : public ClusterTime {
   Duration wall_offset_;
   bool is_confirmed_ = false;  // Of `wall_offset_`.
   int64_t issue_offset_us_ = 0;
+  TimePoint issue_time_stepped_at_ = loop_.Now();
   bool is_tied_ = false;
   bool has_wall_time_ = false;
   bool has_replayed_logs_ = false;

@@ -198,7 +198,7 @@ void TrashLimiter::SelectExpiredTrees(const Replica& replica) {
   const int64_t end_us = std::min<int64_t>(
       replica.state().retries.watermark_us() - kTrashRetention / 1us,
       FindExpiredEnd(replica.state().name_space.trash_timestamps(), /*issue_time_us=*/0,
-                     (bounds->earliest - kTrashRetention) / 1us));
+                     (bounds->GetExpiryTime(kTrashRetention) - kTrashRetention) / 1us));
   size_t selected_count = 0;
   for (const auto& [id, usage] : replica.trash_index().trees()) {
     if (std::cmp_greater_equal(id.number, end_us) || selected_count == kMaxSelectedCount) break;

@@ -12,8 +12,17 @@ inline constexpr Duration kMaxClockSkew = 2s;
 
 // Times since the Unix epoch.
 struct TimeBounds {
+  // Returns the wall time to use for deciding whether `delay` has passed since a timestamp.
+  Duration GetExpiryTime(Duration delay) const {
+    return delay < steady_duration ? Duration::max() : earliest;
+  }
+
   Duration earliest{};
   Duration latest{};
+
+  // Only if the cluster has lost all hosts but one, whose wall clock then bounds nothing: the issue
+  // time has followed the monotonic clock for this long, so it alone measures any shorter delay.
+  Duration steady_duration{};
 };
 
 // The two clocks that the nodes of a cluster share. `now` is EventLoop::Now().

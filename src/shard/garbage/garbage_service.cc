@@ -134,7 +134,10 @@ uint64_t GarbageService::GetDueEnd() const {
   const ClusterTime& time = context_.node.time;
   const TimePoint now = context_.loop.Now();
   return queue().GetDueEnd(time.GetIssueTimeUs(now),
-                           time.GetWallTimeBounds(now).value_or(TimeBounds()).earliest / 1us);
+                           time.GetWallTimeBounds(now)
+                                   .value_or(TimeBounds())
+                                   .GetExpiryTime(queue().header().settings().delay_s() * 1s) /
+                               1us);
 }
 
 bool GarbageService::LacksTimeBounds() const {

@@ -357,5 +357,91 @@ TEST_P(MisleadingHostNameTest, MachineIsOneClock) {
 INSTANTIATE_TEST_SUITE_P(Containers, MisleadingHostNameTest, testing::Values("uvwxyz"));
 INSTANTIATE_TEST_SUITE_P(ClonedImages, MisleadingHostNameTest, testing::Values("hhhhhh"));
 
+// The parameter is as above.
+class LastHostTest : public HostClockTest, public testing::WithParamInterface<std::string> {
+ protected:
+  LastHostTest()
+      : HostClockTest("aaabbb",
+                      std::make_shared<NodeLabels>(NodeLabels{GetParam(), GetParam(), "aaabbb"})) {}
+
+  void RemoveSecondHost() {
+    for (const bool drains : {true, false}) {
+      for (const size_t index : ListNodes("b")) {
+        const NodeId node = test_.cluster().FindMember(index)->id();
+        pb::ControlRequest request;
+        drains ? request.mutable_drain_node()->set_node(node)
+               : request.mutable_remove_node()->set_node(node);
+        if (!drains) GetMachine(index).Kill();
+        test_.simulator().RunFor(10s);
+        ASSERT_EQ(test_.cluster().Control(request).status().message(), "");
+        test_.simulator().RunFor(10s);
+      }
+    }
+    HealAndSettle();
+  }
+
+  void RestartFirstHost() {
+    KillHosts("a");
+    StartHosts("a");
+    HealAndSettle();
+    test_.ReplaceClient();
+  }
+};
+
+TEST_P(LastHostTest, ClockThatIsAheadExpiresNothingEarly) {
+  RemoveTreeAndFile("/1");
+  test_.simulator().RunFor(5s);
+  JumpHostClocks("a", 48h);
+  RemoveSecondHost();
+  EXPECT_EQ(CountDeliverableLocations(), 0);
+  RestartFirstHost();
+  test_.simulator().RunFor(7min);
+  EXPECT_EQ(CountDeliverableLocations(), 0);
+  test_.simulator().RunFor(kGarbageDelay - 6min);
+  EXPECT_EQ(CountDeliverableLocations(), 1);
+  EXPECT_EQ(ListTrashedPaths().size(), 1);
+}
+
+// The host's clock stands still during an outage of two days.
+TEST_P(LastHostTest, RemovalsAreDatedWhenOtherHostsJoin) {
+  RemoveSecondHost();
+  RestartFirstHost();
+  RemoveTreeAndFile("/1");
+  test_.simulator().RunFor(5s);
+  for (const char host : {'c', 'd'}) {
+    for (std::string* names : {&labels_->domains, &labels_->host_names, &labels_->boot_ids})
+      *names += host;
+    GetMachine(test_.cluster().AddNode()).JumpWallClock(48h);
+  }
+  test_.simulator().RunFor(7min);
+  EXPECT_EQ(CountDeliverableLocations(), 0);
+  EXPECT_EQ(ListTrashedPaths().size(), 1);
+  JumpClocks(0, test_.cluster().GetNodeCount(), 25h);
+  EXPECT_EQ(CountDeliverableLocations(), 1);
+  EXPECT_THAT(ListTrashedPaths(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Hosts, LastHostTest, testing::Values("aaabbb"));
+INSTANTIATE_TEST_SUITE_P(Containers, LastHostTest, testing::Values("uvwxyz"));
+
+class OneMachineClockTest : public HostClockTest {
+ protected:
+  OneMachineClockTest()
+      : HostClockTest("aaaaaa",
+                      std::make_shared<NodeLabels>(NodeLabels{"uvwxyz", "uvwxyz", "aaaaaa"})) {}
+};
+
+TEST_F(OneMachineClockTest, ContainerThatStaysDownAfterARebootStopsNoDelivery) {
+  KillHosts("a");
+  labels_->boot_ids = "bbbbbb";
+  for (size_t index = 0; index + 1 < hosts_.size(); ++index) test_.cluster().StartNode(index);
+  test_.simulator().RunFor(1min);
+  RemoveTreeAndFile("/1");
+  test_.simulator().RunFor(kGarbageDelay - 5s);
+  EXPECT_EQ(CountDeliverableLocations(), 0);
+  test_.simulator().RunFor(90s);
+  EXPECT_EQ(CountDeliverableLocations(), 1);
+}
+
 }  // namespace
 }  // namespace ridgeway::simulation
