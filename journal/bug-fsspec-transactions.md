@@ -26,3 +26,8 @@ rejected: after one transaction that is never ended, no later block would commit
 The tester's script now stops at that refusal, which its report names as a safe result.
 A reviewer, a model, showed that tasks still shared one stack of blocks if their event loop ran inside a transaction. Each now has its own, and
 hands its files to the outer one.
+
+A tester of that fix, a model, found two bugs in it. Writes joined the transaction of a task that had ended, for ever. And one
+task's rollback ended another's `with` block silently. Only a running owner's transaction is joined now, a block ends only itself,
+and a rollback from elsewhere makes the owner's `end_transaction` raise. A pool's write during a failing inner block is still
+discarded with it, as intended: pyarrow writes that way.

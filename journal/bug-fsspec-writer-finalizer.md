@@ -37,3 +37,8 @@ in a failed exit; the arguments of the file's own `__exit__` now decide. And a p
 published after a failed block. A `close` from another `__exit__` now leaves the decision to the file's block, and an upload from
 a failed `__exit__` of fsspec is refused. `gzip.open(fs.open(...))` still stores nothing: its `close` cannot be told from its
 finalizer, and no error could reach the caller. Tests: `test_fsspec_wrapped_writers.py`.
+
+A tester of that fix, a model, found more. The `__exit__` of any of the known libraries now decides by its own exception, which
+covers `ParquetWriter` in a generator or an `AsyncExitStack`, and pandas over `simplecache`. The `close` that follows
+`_dealloc_warn` is ignored only within the same instruction, since a proxy may never pass it on. One case is open, as an expected
+failure: an unclosed `io.TextIOWrapper` over a pyarrow stream. The stream hides `_dealloc_warn` and calls `close` like a program.

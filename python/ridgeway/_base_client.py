@@ -71,8 +71,8 @@ class BaseClient(abc.ABC, Generic[Connection]):
             if cluster := self._get_cluster():
                 is_final = self._get_confirmed_cluster() is not None
                 self._get_backend(child_connection).inherit_cluster(cluster, is_final)
-            self._connection = child_connection
-            self._fork_count = fork_count
+            if fork_count != self._fork_count:  # Another thread may have opened one meanwhile.
+                self._connection, self._fork_count = child_connection, fork_count
         connection = self._connection
         if connection is None:
             raise ValueError("the client is closed")

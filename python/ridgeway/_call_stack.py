@@ -35,11 +35,11 @@ def _walk_callers() -> Iterator[FrameType]:
     return itertools.dropwhile(lambda frame: _get_package(frame) == "ridgeway", frames)
 
 
-def _list_callers_in(package: str) -> list[FrameType]:
-    """Returns the frames of `package` between this package and the first other caller."""
-    frames = itertools.takewhile(lambda frame: _get_package(frame) in (package, "ridgeway"),
+def _list_callers_in(*packages: str) -> list[FrameType]:
+    """Returns the frames of `packages` between this package and the first other caller."""
+    frames = itertools.takewhile(lambda frame: _get_package(frame) in (*packages, "ridgeway"),
                                  _walk_callers())
-    return [frame for frame in frames if _get_package(frame) == package]
+    return [frame for frame in frames if _get_package(frame) in packages]
 
 
 def _read_native_symbols() -> list[bytes]:
@@ -74,14 +74,21 @@ def list_fsspec_callers() -> list[CodeType]:
     return [frame.f_code for frame in _list_callers_in("fsspec")]
 
 
-def find_fsspec_exception() -> BaseException | None:
-    """If the __exit__ of one of fsspec's files is the caller, returns the exception that it got."""
-    for frame in _list_callers_in("fsspec"):
-        if frame.f_code.co_name == "__exit__":
-            for value in (*frame.f_locals.values(), *frame.f_locals.get("args", ())):
-                if isinstance(value, BaseException):
-                    return value
-    return None
+def list_wrapper_exits() -> list[BaseException | None]:
+    """Returns the exception that each calling __exit__ of a library's file or writer has got."""
+    exits = [frame.f_locals for frame in _list_callers_in(*_WRAPPER_PACKAGES - {"contextlib"})
+             if frame.f_code.co_name == "__exit__"]
+    return [next((value for value in (*variables.values(), *variables.get("args", ()))
+                  if isinstance(value, BaseException)), None) for variables in exits]
+
+
+def find_wrapper_exception() -> BaseException | None:
+    return next((error for error in list_wrapper_exits() if error is not None), None)
+
+
+def list_call_sites() -> list[tuple[int, int]]:
+    """Identifies each calling frame and its instruction, from the innermost. Never empty."""
+    return [(id(frame), frame.f_lasti) for frame in _walk_callers()] or [(0, 0)]
 
 
 def is_called_by_finalizer() -> bool:

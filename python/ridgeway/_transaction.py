@@ -6,6 +6,7 @@ import asyncio
 import errno
 import threading
 import weakref
+from collections.abc import Callable
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
@@ -18,7 +19,10 @@ from ridgeway._writers import FileWriter
 class _Owner(NamedTuple):
     fork_count: int
     thread: threading.Thread
-    task: object
+    task: asyncio.Task[object] | None
+
+    def is_running(self) -> bool:
+        return self.thread.is_alive() and not (self.task and self.task.done())
 
 
 def _get_current_owner() -> _Owner:
@@ -75,19 +79,23 @@ class Transaction(fsspec.transaction.Transaction):
         return self
 
     def __exit__(self, exception_type: object, *details: object) -> None:
-        pending = self.find_pending_files()
+        # A generator's block may end in another thread or task.
+        owner = self._find_owner(lambda _, pending: bool(pending.first_file_indexes))
+        pending = self._pending.get(owner)
         if pending is None:
             return
         if len(pending.first_file_indexes) <= 1:
-            return self.complete(commit=exception_type is None)
+            return self._complete_transaction(owner, commits=exception_type is None)
         first_file_index = pending.first_file_indexes.pop()
         while exception_type is not None and len(pending.files) > first_file_index:
             pending.files.pop()[0].end_transaction(commits=False, is_owner=False)
 
-    def _find_owner(self) -> _Owner:
-        """A task is inside the transaction in which its event loop runs."""
+    def _find_owner(self, is_eligible: Callable[[_Owner, PendingFiles], bool]) -> _Owner:
+        """Prefers the caller's own transaction, and then the one in which its event loop runs."""
         owner = _get_current_owner()
-        open_owners = [each for each in list(self._pending) if each.fork_count == owner.fork_count]
+        open_owners = [each for each, pending in list(self._pending.items())
+                       if each.fork_count == owner.fork_count
+                       and (each == owner or is_eligible(each, pending))]
         if owner in open_owners or not open_owners:
             return owner
         if owner._replace(task=None) in open_owners:
@@ -103,7 +111,7 @@ class Transaction(fsspec.transaction.Transaction):
 
     def find_pending_files(self) -> PendingFiles | None:
         """Returns None outside a transaction."""
-        return self._pending.get(self._find_owner())
+        return self._pending.get(self._find_owner(lambda owner, _: owner.is_running()))
 
     def check_no_pending_file(self, paths: list[str]) -> None:
         """Raises if the commit would write a file at or below one of `paths`."""
@@ -126,10 +134,17 @@ class Transaction(fsspec.transaction.Transaction):
         owner = _get_current_owner()
         if commit and owner not in self._pending and owner in self._superseded_owners:
             self._superseded_owners.remove(owner)
-            raise OSError(errno.ECANCELED, "the files of start_transaction were discarded when a "
-                          "`with` block started another transaction")
-        pending = self._pending.pop(self._find_owner(), PendingFiles())
-        if commit and (outer := self._pending.get(owner._replace(task=None))):
+            raise OSError(errno.ECANCELED, "the files of start_transaction were discarded by a "
+                          "`with` block, or by the rollback of another thread or task")
+        found_owner = self._find_owner(lambda _, pending: not pending.first_file_indexes)
+        if not commit and found_owner != owner and found_owner.is_running():
+            self._superseded_owners.add(found_owner)
+        self._complete_transaction(found_owner, commit)
+
+    def _complete_transaction(self, owner: _Owner, commits: bool) -> None:
+        pending = self._pending.pop(owner, PendingFiles())
+        outer = self._pending.get(owner._replace(task=None))
+        if commits and outer and outer.first_file_indexes:
             outer.files += pending.files
         else:
-            pending.complete(commit)
+            pending.complete(commits)

@@ -17,8 +17,9 @@ from fsspec.core import OpenFile
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ridgeway import Location
-from ridgeway._call_stack import (count_failed_blocks, find_fsspec_exception,
-                                  is_called_by_finalizer, is_called_by_wrapper, list_fsspec_callers)
+from ridgeway._call_stack import (count_failed_blocks, find_wrapper_exception,
+                                  is_called_by_finalizer, is_called_by_wrapper, list_call_sites,
+                                  list_fsspec_callers, list_wrapper_exits)
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._new_object import NewObject
@@ -64,7 +65,7 @@ class FileWriter(io.BufferedIOBase):
         self._is_finished = False  # Committed or discarded.
         self._error: BaseException | None = None
         self._failed_block_count = count_failed_blocks()
-        self._ignores_next_close = False
+        self._finalizer_call_site: tuple[int, int] | None = None
         callers = list_fsspec_callers()
         self._is_in_open_file = OpenFile.__enter__.__code__ in callers
         self._is_in_block = self._is_in_open_file and OpenFile.open.__code__ not in callers
@@ -97,7 +98,7 @@ class FileWriter(io.BufferedIOBase):
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """The finalizer of a wrapper of the io module calls this, and then `close`."""
-        self._ignores_next_close = True
+        self._finalizer_call_site = list_call_sites()[0]
 
     def writable(self) -> bool:
         return True
@@ -142,18 +143,22 @@ class FileWriter(io.BufferedIOBase):
 
         If another context manager calls it after an exception, the file's own block decides.
         """
-        if self._ignores_next_close or is_called_by_finalizer():
-            self._ignores_next_close = False
-        elif OpenFile.__exit__.__code__ in list_fsspec_callers():
-            error = find_fsspec_exception()
+        finalizer_call_site, self._finalizer_call_site = self._finalizer_call_site, None
+        if finalizer_call_site in list_call_sites() or is_called_by_finalizer():
+            return
+        error = find_wrapper_exception()
+        if OpenFile.__exit__.__code__ in list_fsspec_callers():
             self.__exit__(None if error is None else type(error))
-        elif count_failed_blocks() <= self._failed_block_count:
+        elif error is None and (list_wrapper_exits()
+                                or count_failed_blocks() <= self._failed_block_count):
             self._finish()
         elif self._is_in_block:
             self._close_object()
         elif not self.closed and is_called_by_wrapper():
-            self.__exit__(*sys.exc_info())
-            raise  # The block's exception, because this call must not report success.
+            error = error or sys.exc_info()[1]
+            assert error is not None
+            self.__exit__(type(error))
+            raise error  # This call must not report success.
         else:
             self._finish()
 

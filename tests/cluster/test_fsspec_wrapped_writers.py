@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import gc
+import io
 import os
 import pickle
 import subprocess
@@ -12,6 +14,7 @@ from unittest import mock
 import fsspec
 import pytest
 
+from expected_failure import convert_setup_assertions
 from ridgeway.object_store import FsspecObjectStore
 from test_fsspec_writers import file_system, for_each_opener, for_each_wrapper, path
 
@@ -79,6 +82,74 @@ def test_failed_block_of_a_caching_file_system_keeps_the_file(file_system, path,
     with open_file(cache, path, "wb") as file:
         file.write(b"new")
     assert file_system.cat(path) == b"new"
+
+
+def test_finalizer_that_does_not_reach_the_file_leaves_its_close_alone(file_system, path):
+    class NonClosingProxy:
+        def __getattr__(self, name):
+            return (lambda: None) if name == "close" else getattr(file, name)
+
+    file = file_system.open(path, "wb")
+    io.TextIOWrapper(NonClosingProxy()).write("new")
+    file.close()
+    assert file_system.cat(path) == b"new"
+
+
+def test_exit_of_a_parquet_writer_decides_by_its_own_exception(file_system, path):
+    schema = pytest.importorskip("pyarrow").schema([("column", "int64")])
+    parquet = pytest.importorskip("pyarrow.parquet")
+
+    async def write_and_fail():
+        async with contextlib.AsyncExitStack() as stack:
+            stack.enter_context(parquet.ParquetWriter(path, schema, filesystem=file_system))
+            raise KeyError
+
+    @contextlib.contextmanager
+    def write_and_handle_error():
+        with parquet.ParquetWriter(path, schema, filesystem=file_system):
+            with contextlib.suppress(KeyError):
+                yield
+
+    with pytest.raises(KeyError):
+        asyncio.run(write_and_fail())
+    assert file_system.cat(path) == b"old"
+    with write_and_handle_error():
+        raise KeyError
+    assert file_system.cat(path).endswith(b"PAR1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a pyarrow stream passes on the close of a wrapper's finalizer")
+def test_unclosed_text_wrapper_of_a_pyarrow_stream_keeps_the_file(request):
+    pyarrow = pytest.importorskip("pyarrow")
+    with convert_setup_assertions():
+        file_system, path = map(request.getfixturevalue, ["file_system", "path"])
+    io.TextIOWrapper(pyarrow.output_stream(file_system.open(path, "wb"))).write("partial")
+    gc.collect()
+    assert file_system.cat(path) != b"partial"
+
+
+def test_write_joins_no_transaction_of_a_task_that_has_ended(file_system, path):
+    async def start_transaction():
+        file_system.start_transaction()
+
+    asyncio.run(start_transaction())
+    file_system.pipe(path, b"new")
+    assert file_system.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("uses_block", [False, True])
+def test_rollback_of_another_thread_hides_no_loss(file_system, path, uses_block):
+    with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+        transaction = (stack.enter_context(file_system.transaction) if uses_block
+                       else file_system.start_transaction())
+        file_system.pipe(path, b"new")
+        pool.submit(transaction.complete, commit=False).result()
+    if uses_block:
+        assert file_system.cat(path) == b"new"
+    else:
+        with pytest.raises(OSError, match="discarded"):
+            file_system.end_transaction()
 
 
 def test_thread_that_could_join_two_transactions_is_refused(file_system, path):

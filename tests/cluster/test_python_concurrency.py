@@ -67,6 +67,23 @@ def test_forked_children_have_their_own_identity(cluster, directory):
     assert client.get_disk_usage(directory).file_count == 6 * 50
 
 
+def test_threads_of_a_forked_child_share_one_connection(cluster):
+    """With two, a write would not invalidate the results that the other has cached."""
+    client = ridgeway.Client(cluster.config_path)
+    open_connection, barrier = client._open_connection, threading.Barrier(2)
+    client._open_connection = lambda: (barrier.wait(60), open_connection())[1]
+
+    def compare_connections():
+        with ThreadPoolExecutor(2) as executor:
+            first, second = executor.map(lambda _: client._get_connection(), range(2))
+        assert first is second is client._get_connection()
+
+    child = multiprocessing.get_context("fork").Process(target=compare_connections)
+    child.start()
+    child.join(120)
+    assert child.exitcode == 0
+
+
 def test_stopped_cluster_is_unavailable(stopped_cluster):
     with pytest.raises(ridgeway.UnavailableError, match="timed out after 0.3 s"):
         ridgeway.Client(stopped_cluster.config_path, timeout=0.3).create("/f")
