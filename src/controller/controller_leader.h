@@ -14,6 +14,7 @@
 #include "controller/node_tracker.h"
 #include "controller/placement_driver.h"
 #include "controller/slowdown_recorder.h"
+#include "controller/stale_route_remover.h"
 #include "runtime/paced_queue.h"
 
 namespace ridgeway {
@@ -62,6 +63,7 @@ class ControllerLeader {
   PlacementDriver placement_;
   Balancer balancer_;
   KeyRotator key_rotator_;
+  StaleRouteRemover stale_routes_{context_, editor_, tracker_.reports()};
   SlowdownRecorder slowdowns_{editor_};
   CommandSequencer sequencer_{state_, editor_};
   absl::flat_hash_set<uint64_t> event_ids_;

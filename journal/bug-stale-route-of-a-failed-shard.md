@@ -1,0 +1,16 @@
+# A failed shard blocked a path that it had just given up
+
+**Found by** the history tester, a model.
+
+**Symptoms.** `/staging` was renamed, and the shard of its entries lost its majority before it had reported that. No client could create `/staging`
+again, although the healthy shard of `/` owned the path.
+
+**Cause.** Only a route's own shard withdrew it from the cluster map.
+
+**Fix.** Once a shard has had no leader for 8 report intervals, the controller asks the owner of each of its directories' entries, and removes the
+routes whose directory is gone from its path. A report from the transaction's coordinator would be faster, but is lost while the controller is down.
+
+**Test.** `StaleRouteTest`.
+
+**Cost.** One log entry on the parent's shard for each route of a failed shard, at 32 in a report interval. The path is still blocked until then,
+and while the controller has no leader.
