@@ -12,4 +12,4 @@ its first migration.
 counts again. Every later command covers all shards that the late request can reach. Raising the version twice for each change was rejected,
 because `restore` counts the changes by it.
 
-**Test.** `GarbageScenarioTest.SettingsFromBeforeAShardWasAddedAreRefused`. **Cost.** One more request.
+**Test.** `GarbageScenarioTest.SettingsFromBeforeAShardWasAddedAreRefused`. **Cost.** None.

@@ -99,6 +99,30 @@ Result<uint64_t> CancelOnShard(Session& session, ShardId shard, uint64_t first, 
   return cancelled_count;
 }
 
+// A shard that is added later gets the settings with its first partition. A delayed request must
+// not reach it before, since a later command may have used the same version.
+Status SendSettings(Session& session, const pb::GarbageSettings& settings, size_t shard_count) {
+  pb::GarbageRequest request;
+  *request.mutable_command()->mutable_configure() = settings;
+  request.set_max_shard_count(shard_count);
+  Result<GarbageReplies> replies = SendUntilAnswered(session, request);
+  while (replies.code() == ErrorCode::kVersionMismatch) {
+    RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+    request.set_max_shard_count(queues.size());
+    replies = SendUntilAnswered(session, request);
+  }
+  RIDGEWAY_RETURN_IF_ERROR(
+      AddContext("some shards may lack the new settings, so repeat the command", replies.status()));
+  for (const pb::GarbageReply& reply : *replies) {
+    if (reply.header().settings().SerializeAsString() == settings.SerializeAsString()) continue;
+    return Status(
+        ErrorCode::kUnavailable,
+        fmt::format("a concurrent command changed the settings of shard {}, so repeat this one",
+                    reply.shard()));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<GarbageReplies> PollGarbageQueues(Session& session) { return SendOnce(session, {}); }
@@ -125,27 +149,9 @@ Status ConfigureGarbageQueues(Session& session, bool enabled, std::optional<uint
   return ReplaceGarbageSettings(session, settings);
 }
 
-// A shard that is added later gets the settings with its first partition. A delayed request must
-// not reach it before, since a later command may have used the same version.
 Status ReplaceGarbageSettings(Session& session, const pb::GarbageSettings& settings) {
-  pb::GarbageRequest request;
-  *request.mutable_command()->mutable_configure() = settings;
-  Result<GarbageReplies> replies = GarbageReplies();
-  do {
-    RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-    request.set_max_shard_count(queues.size());
-    replies = SendUntilAnswered(session, request);
-  } while (replies.code() == ErrorCode::kVersionMismatch);
-  RIDGEWAY_RETURN_IF_ERROR(
-      AddContext("some shards may lack the new settings, so repeat the command", replies.status()));
-  for (const pb::GarbageReply& reply : *replies) {
-    if (reply.header().settings().SerializeAsString() == settings.SerializeAsString()) continue;
-    return Status(
-        ErrorCode::kUnavailable,
-        fmt::format("a concurrent command changed the settings of shard {}, so repeat this one",
-                    reply.shard()));
-  }
-  return {};
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  return SendSettings(session, settings, queues.size());
 }
 
 Status SuspendGarbageDelivery(Session& session, std::string_view reason,
