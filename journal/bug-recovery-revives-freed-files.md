@@ -21,7 +21,10 @@ all forgotten locations were released before the survivor's last committed write
 Rejected by reasoning: erasing the file, since after an update or a restore with `--accept-freed-data` it may be the last record of other
 locations; and holding all shards' garbage while any voter is down, which lets one failed shard fill the others' memory.
 
-**Limits.** A shard that is started with `--allow-empty` has lost its list too, and the command warns of that. Releases before feature version 5
+A shard that starts empty, or from a former voter, has lost its list too. At first only the command with `--allow-empty` warned of that, and a tester
+of the fix, a model, hid the file with two commands. Such a shard now stores the time of its recovery as that of its forgotten locations.
+
+**Limit.** Releases before feature version 5
 kept no list, so a survivor that has been down since before the upgrade can still bring back such a file.
 
 **Tests.** `RecoveryFreedFilesTest` and `test_file_with_freed_data_goes_to_lost_and_found`.

@@ -86,6 +86,7 @@ bool FreedLocations::Contains(const Location& location) const {
 // A file leaves its shard before another one releases its locations. So if the release precedes a
 // committed write of the surviving log, that log has the rename or the migration too.
 ShardId FreedLocations::FindIncompleteShard(const pb::ShardInventory& inventory) const {
+  if (inventory.space().garbage_queue().header().settings().version() == 0) return 0;
   const int64_t complete_until_us = inventory.recovery().last_write_time_us() - kMaxClockSkew / 1us;
   for (const auto& [shard, release_time_us] : forgotten_release_times_us_) {
     if (shard != inventory.shard() && release_time_us > complete_until_us) return shard;
@@ -97,15 +98,16 @@ Result<RepairPlan> PlanFreedFileSalvage(InventoryCut& cut, const PartitionGraph&
                                         const FreedLocations& freed, bool accepts_freed_data) {
   IdSetsByShard freed_file_ids;
   for (const pb::ShardInventory& inventory : graph.inventories()) {
-    if (!inventory.recovery().is_offline() || freed.empty()) continue;
-    RIDGEWAY_ASSIGN_OR_RETURN(scan, ScanFiles(cut, inventory, freed));
+    if (!inventory.recovery().is_offline()) continue;
     const ShardId incomplete_shard = freed.FindIncompleteShard(inventory);
+    if (freed.empty() && incomplete_shard == 0) continue;
+    RIDGEWAY_ASSIGN_OR_RETURN(scan, ScanFiles(cut, inventory, freed));
     if (scan.has_locations && incomplete_shard != 0 && !accepts_freed_data) {
       return MakeArgumentError(
           "shard {} stays offline, because a collector may have freed the data of files that had "
-          "left it: shard {} has freed more than {} locations since the survivor's last write, and "
-          "keeps only that many; pass --accept-freed-data, and verify the data of the shard's "
-          "files",
+          "left it: shard {} does not know all locations that were freed since the survivor's last "
+          "write (it keeps {}, and none after --allow-empty); pass --accept-freed-data, and verify "
+          "the data of the shard's files",
           inventory.shard(), incomplete_shard, kMaxFreedLocationCount);
     }
     if (scan.freed_file_ids.empty()) continue;

@@ -235,7 +235,6 @@ Status RunRecover(Session& session, const RecoverArguments& arguments) {
       requests, recovery::ReformGroups(*cluster, arguments.groups, arguments.allows_empty,
                                        arguments.accepts_freed_data));
   RecoveryResult result;
-  result.report.may_lack_freed_locations = arguments.allows_empty;
   for (const pb::ReformGroupRequest& request : requests) {
     result.revoked_nodes.insert(request.lost_nodes().begin(), request.lost_nodes().end());
   }

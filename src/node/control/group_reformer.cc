@@ -156,6 +156,12 @@ std::string GroupReformer::EncodeShardCommand(const pb::ReformGroupRequest& requ
       replica == nullptr ? 0 : replica->state().retries.FindNewestIssueTimeUs());
   begin.set_is_former_voter(request.is_former_voter());
   begin.set_records_surviving_counters(true);
+  const bool has_state = std::ranges::any_of(
+      dependencies_.replicas.host().GetGroupStatuses(), [&](const raft::GroupStatus& status) {
+        return status.group == request.group() &&
+               DescribeReplica(status, /*is_leader=*/false).has_state();
+      });
+  begin.set_lacks_freed_locations(!has_state || request.is_former_voter());
   begin.set_controller_recovery_time_s(dependencies_.map.GetControllerRecoveryTimeSeconds());
   return EncodeCommandEntry(command);
 }

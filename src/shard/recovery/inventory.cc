@@ -135,7 +135,8 @@ void ListFreedLocations(const ShardImage& image, uint64_t first_sequence,
                         pb::ShardInventory::FreedPage& page) {
   const pb::GarbageQueueState& state = image.metadata.space().garbage_queue();
   const GarbageQueue queue(state);
-  page.set_forgotten_release_time_us(queue.GetForgottenReleaseTimeUs());
+  page.set_forgotten_release_time_us(std::max(
+      queue.GetForgottenReleaseTimeUs(), image.metadata.recovery().forgotten_release_time_us()));
   if (first_sequence == 0) *page.mutable_locations() = state.freed_locations();
   queue.Scan(first_sequence, state.header().deliverable_end(), image.tree,
              [&](uint64_t sequence, std::span<const Location> locations) {

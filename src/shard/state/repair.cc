@@ -293,6 +293,7 @@ void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
   }
   recovery.set_is_unreported(begin.has_committed_issue_time_us());
   if (begin.is_former_voter()) recovery.set_is_former_voter(true);
+  if (begin.lacks_freed_locations()) recovery.set_forgotten_release_time_us(begin.issue_time_us());
   recovery.set_is_offline(true);
   state.name_space.store().garbage_queue().Suspend(kRecoverySuspension);
   // A client may still retry a write that the lost part of the log has executed.

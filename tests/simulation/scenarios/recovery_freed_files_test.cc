@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/garbage_messages.h"
+#include "recovery/reformation.h"
 #include "simulation/scenarios/lost_majority_scenario.h"
 
 // The survivor has files that another shard has deleted, and whose data a collector has freed.
@@ -14,7 +15,7 @@ class RecoveryFreedFilesTest : public testing::Test, public LostMajorityScenario
  protected:
   // The shard of /published has no voter on the survivor, so it delivers while that is down.
   RecoveryFreedFilesTest() {
-    ShardId shard = kFirstShard;
+    ShardId& shard = published_shard_;
     while (GetReplicaIndexes(shard).contains(survivor_index_) || CountLostReplicas(shard) > 1) {
       ++shard;
     }
@@ -85,6 +86,7 @@ class RecoveryFreedFilesTest : public testing::Test, public LostMajorityScenario
     return findings.empty() ? "/none" : findings.begin()->second;
   }
 
+  ShardId published_shard_ = kFirstShard;
   uint64_t last_object_ = 0;
 };
 
@@ -130,6 +132,21 @@ TEST_F(RecoveryFreedFilesTest, ShardStaysOfflineIfFreedLocationsAreForgotten) {
   ASSERT_TRUE(recovery_.RecoverAll(/*allows_empty=*/false, /*accepts_freed_data=*/true).ok());
   EXPECT_TRUE(recovery_.report().may_lack_freed_locations);
   EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk);
+}
+
+TEST_F(RecoveryFreedFilesTest, ShardStaysOfflineIfAnEarlierCommandEmptiedTheFreeingShard) {
+  CreateWithLocations("/lost/file");
+  lost_indexes_.merge(GetReplicaIndexes(published_shard_));
+  StopSurvivor();
+  PublishAndDelete("/lost/file");
+  ASSERT_EQ(CollectGarbage(), 1);
+  LoseMajority();
+  std::set<GroupId> groups = recovery_.ListLeaderlessGroups();
+  groups.erase(lost_);
+  ASSERT_TRUE(recovery::ReformGroups(recovery_, groups, /*allows_empty=*/true).ok());
+  EXPECT_THAT(recovery_.RecoverAll().message(), HasSubstr("--accept-freed-data"));
+  ASSERT_TRUE(recovery_.RecoverAll(/*allows_empty=*/false, /*accepts_freed_data=*/true).ok());
+  EXPECT_TRUE(recovery_.report().may_lack_freed_locations);
 }
 
 TEST_F(RecoveryFreedFilesTest, LocationsFreedBeforeTheSurvivorsLastWriteMayBeForgotten) {
