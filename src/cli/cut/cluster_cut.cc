@@ -282,7 +282,9 @@ void ClusterCut::Transmit(Replica& replica, pb::CutRequest request, Duration tim
 }
 
 void ClusterCut::CompleteRequest(uint64_t request_id, Result<pb::CutReply> result) {
-  pending_requests_.extract(request_id).mapped().done(std::move(result));
+  auto request = pending_requests_.extract(request_id);
+  if (!request) return;  // A late reply from a replica that had failed, and is being compared.
+  request.mapped().done(std::move(result));
   if (pending_requests_.empty()) context_->Stop();
 }
 

@@ -159,6 +159,7 @@ TEST_P(FullDiskTest, KnownIssueFirstCreateOfAClientWithRoutesTimesOut) {
   ASSERT_NO_FATAL_FAILURE(FillLog());
   client_ = earlier_client;
   const ErrorCode code = Create("/new");
+  ASSERT_THAT(code, testing::AnyOf(ErrorCode::kOutcomeUnknown, ErrorCode::kNoSpace));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kNoSpace), "code");
 }
 

@@ -41,6 +41,8 @@ struct FaultProfile {
   bool interrupts_membership_changes = false;
   // Another disk is damaged as soon as the replicas on the previous one have their entries again.
   bool damages_many_disks = false;
+  // Only their committed entries count. A group may then stop for good, but must stay safe.
+  bool overlaps_damage = false;
 };
 
 class RandomFaultRun {
@@ -69,7 +71,9 @@ class RandomFaultRun {
     }
     have_faults_ended_ = true;
     EndFaults();
-    for (GroupId group = 0; group < kGroupCount; ++group) CheckProgress(group);
+    for (GroupId group = 0; group < kGroupCount; ++group) {
+      profile_.overlaps_damage ? RunLoad(2s) : CheckProgress(group);
+    }
     EXPECT_THAT(cluster_.GetFatalErrors(), testing::IsEmpty());
     return cluster_.GetSimulator().GetTraceHash();
   }
@@ -235,8 +239,10 @@ class RandomFaultRun {
       }
       const GroupStatus status = cluster_.GetStatus(damaged_node_, group);
       const Group& leader_replica = *cluster_.FindGroup(leader, group);
+      const LogIndex repair_index =
+          profile_.overlaps_damage ? damage_index : repair_indexes_[group];
       if (IsMember(leader_replica.GetMembership(), damaged_node_) &&
-          (status.is_recovering || status.applied_index <= repair_indexes_[group] ||
+          (status.is_recovering || status.applied_index <= repair_index ||
            cluster_.FindHost(damaged_node_)->GetLog().GetUnsyncedBytes(group) > 0)) {
         return false;
       }
@@ -360,6 +366,10 @@ TEST(RandomFaultsTest, InterruptedMembershipChangesAreSafe) {
 }
 
 TEST(RandomFaultsTest, RepeatedDiskDamageIsSafe) { RunSeeds({.damages_many_disks = true}); }
+
+TEST(RandomFaultsTest, OverlappingDiskDamageIsSafe) {
+  RunSeeds({.damages_many_disks = true, .overlaps_damage = true});
+}
 
 TEST(RandomFaultsTest, OneSeedGivesOneTrace) {
   EXPECT_EQ(RandomFaultRun(7).Run(), RandomFaultRun(7).Run());
