@@ -115,26 +115,56 @@ TEST_F(MemoryReservationTest, MigrationOfKnownSizeIsRefusedBeforeItsCopy) {
   EXPECT_LT(MeasurePeakBytesOfRefusedMigration(hints), 10'000);
 }
 
-TEST(MigrationMemoryTest, QueuedEffectsStayWithinTheSourcesBudget) {
-  Scenario test(1, [](size_t, NodeOptions& options) {
-    options.memory_limit_bytes = 10 << 20;
-    options.measure_usage = [] { return ProcessUsage{8 << 20}; };
-  });
-  test.Mkdir("/a");
-  CreateLargeFiles(test, "/a", 60);
-  test.simulator().GetNetwork().GetConditions().bulk_byte_time = 5us;
-  const auto get_abort_count = [] {
-    return GetCoverageCounts()["migration.effects_exceed_memory"];
-  };
-  const uint64_t initial_abort_count = get_abort_count();
-  const uint64_t initial_throttle_count = GetCoverageCounts()["migration.throttles_writes"];
-  const Future migration = test.StartMigrate("/a", 2);
-  test.Mkdir("/a/new");
-  CreateLargeFiles(test, "/a/new", 200);
-  EXPECT_GT(GetCoverageCounts()["migration.throttles_writes"], initial_throttle_count);
-  test.simulator().GetNetwork().GetConditions().bulk_byte_time = {};
-  test.Wait(migration);
-  EXPECT_EQ(get_abort_count(), initial_abort_count);
+// /a migrates from shard 1 over a slow link, while it gets large files.
+class MigrationBudgetTest : public testing::Test {
+ protected:
+  Future StartMigration(size_t file_count) {
+    test_.Mkdir("/a/new");
+    CreateLargeFiles(test_, "/a", file_count);
+    test_.simulator().GetNetwork().GetConditions().bulk_byte_time = 5us;
+    ShardId destination = 2;
+    ClusterMember& leader = *test_.cluster().FindMember(test_.GetLeaderIndex(kFirstShard));
+    while (leader.replicas().FindReplica(destination) != nullptr) ++destination;
+    return test_.StartMigrate("/a", destination);
+  }
+
+  void FillSourceNode() { full_node_index_ = test_.GetLeaderIndex(kFirstShard); }
+
+  ErrorCode FinishMigration(const Future& migration) {
+    test_.simulator().GetNetwork().GetConditions().bulk_byte_time = {};
+    return test_.Wait(migration);
+  }
+
+  uint64_t CountMarks(const std::string& name) {
+    return GetCoverageCounts()[name] - initial_counts_[name];
+  }
+
+  decltype(GetCoverageCounts()) initial_counts_ = GetCoverageCounts();
+  std::optional<size_t> full_node_index_;
+  Scenario test_{1, [this](size_t index, NodeOptions& options) {
+                   options.memory_limit_bytes = 10 << 20;
+                   options.measure_usage = [this, index] {
+                     return ProcessUsage{index == full_node_index_ ? 8U << 20 : 1U << 20};
+                   };
+                 }};
+};
+
+TEST_F(MigrationBudgetTest, QueuedEffectsStayWithinTheSourcesBudget) {
+  FillSourceNode();
+  const Future migration = StartMigration(/*file_count=*/60);
+  CreateLargeFiles(test_, "/a/new", 200);
+  EXPECT_GT(CountMarks("migration.throttles_writes"), 0);
+  EXPECT_EQ(FinishMigration(migration), kOk);
+  EXPECT_EQ(CountMarks("migration.effects_exceed_memory"), 0);
+}
+
+TEST_F(MigrationBudgetTest, AttemptIsAbortedIfTheBudgetFallsBelowItsQueuedEffects) {
+  const Future migration = StartMigration(/*file_count=*/400);
+  CreateLargeFiles(test_, "/a/new", 200);
+  FillSourceNode();
+  test_.simulator().RunFor(1s);
+  EXPECT_GT(CountMarks("migration.effects_exceed_memory"), 0);
+  EXPECT_EQ(FinishMigration(migration), kOk);
 }
 
 }  // namespace
