@@ -33,6 +33,6 @@ first and last position of its latest 32 terms with its committed membership, an
 
 **Still open.** The loss itself. After 32 further terms, only the notice protects the witness.
 
-**Tests.** `FiveVoterRollbackTest`, `UnwitnessedRollbackTest`, whose last case is the expected failure, and `tests/cluster/test_old_disks.py`.
+**Tests.** `FiveVoterRollbackTest`, `UnwitnessedRollbackTest`, whose `KnownIssue` cases are the expected failures, and `tests/cluster/test_old_disks.py`.
 
 **Cost.** Larger terms, and up to about 700 bytes in each of those messages. After a rollback that was detected late, a witness that merely lags can be reported as diverged.

@@ -303,6 +303,20 @@ TEST_F(UnwitnessedRollbackTest, WitnessRefusesItsRemovalWhileTheOldDiskIsDown) {
   ExpectWitnessToKeepItsLog();
 }
 
+// A known issue: no node remembers the term in which the histories separated.
+TEST_F(UnwitnessedRollbackTest, KnownIssueWitnessAcceptsItsRemovalAfterManyTerms) {
+  ForkHistory(5, 2000);
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {2, 3, 4}));
+  cluster.GetMachine(2).Kill();
+  for (int count = 0; count < 40; ++count) {
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
+    cluster.FindGroup(cluster.FindLeader(kGroup), kGroup)->TransferLeadership(kNoNode);
+    RunFor(100ms);
+  }
+  RestartWitness();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.GetStatus(1, kGroup).has_diverged), "has_diverged");
+}
+
 class FiveVoterRollbackTest : public UnwitnessedRollbackTest {
  protected:
   FiveVoterRollbackTest() : UnwitnessedRollbackTest(MakeSmallLogOptions(), 5) {}
