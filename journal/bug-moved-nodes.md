@@ -9,8 +9,9 @@ address than the map's. Such a hint never replaces an address from which the pee
 these addresses too, and `status` prints the one that a node reports.
 
 A tester of the fixes, a model, then emptied the disk of the only reachable seed, which answered nobody because it could not join. A joining node now also passes on the addresses of
-the nodes that ask it. That alone failed the test: the majority resumed, but the seed, which the client needed, still knew no member. After 3 s it now also asks those nodes to admit it. It does so only if their
-configuration names it as a seed and they belong to one cluster, so that a reused address in some old map does not capture it.
+the nodes that ask it. The seed itself, and clients, still need the address of one running member.
+
+A first version also let the seed join through nodes whose configuration named it. A tester, a model, showed that an obsolete `seeds` list then captured a new node of another cluster with the same credentials, so that part was undone.
 
 **Test.** `tests/cluster/test_moved_nodes.py`.
 

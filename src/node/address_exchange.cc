@@ -10,8 +10,7 @@ constexpr size_t kMaxContactCount = 1024;
 
 }  // namespace
 
-void AddressExchange::HandleMapFetch(const Address& sender_address, const PeerEnvelope& envelope,
-                                     const pb::MapFetch& fetch) {
+void AddressExchange::HandleMapFetch(const Address& sender_address, const PeerEnvelope& envelope) {
   const TimePoint now = runtime_.loop.Now();
   const std::pair sender_key(envelope.cluster_id, envelope.sender);
   std::erase_if(contacts_, [&](const auto& item) {
@@ -28,24 +27,12 @@ void AddressExchange::HandleMapFetch(const Address& sender_address, const PeerEn
     contacts_.erase(std::ranges::min_element(
         contacts_, {}, [](const auto& item) { return item.second.expiry_time; }));
   }
-  contacts_[sender_key] = {sender_address, now + kContactLifetime, fetch.is_for_configured_seed()};
+  contacts_[sender_key] = {sender_address, now + kContactLifetime};
   if (!message.has_moved_nodes()) return;
   std::string header;
   AppendEnvelope({.cluster_id = envelope.cluster_id, .receiver = envelope.sender}, header);
   runtime_.peer_network.Send(sender_address, PeerPriority::kUrgent, header,
                              message.SerializeAsString());
-}
-
-std::optional<Address> AddressExchange::ChooseJoinContact() const {
-  std::map<uint64_t, std::vector<Address>> addresses_by_cluster;
-  for (const auto& [key, contact] : contacts_) {
-    if (contact.has_local_seed && contact.expiry_time > runtime_.loop.Now()) {
-      addresses_by_cluster[key.first].push_back(contact.address);
-    }
-  }
-  if (addresses_by_cluster.size() != 1) return std::nullopt;
-  const std::vector<Address>& addresses = addresses_by_cluster.begin()->second;
-  return addresses[runtime_.loop.GenerateRandom() % addresses.size()];
 }
 
 }  // namespace ridgeway

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <utility>
 
 #include "node/node_options.h"
@@ -17,18 +16,12 @@ class AddressExchange {
   explicit AddressExchange(const NodeRuntime& runtime) : runtime_(runtime) {}
 
   // Answers with the addresses of the other nodes of the sender's cluster that have recently asked.
-  void HandleMapFetch(const Address& sender_address, const PeerEnvelope& envelope,
-                      const pb::MapFetch& fetch);
-
-  // Returns a random one of those nodes that have this node in their `seeds`. Returns nothing if
-  // they belong to several clusters.
-  std::optional<Address> ChooseJoinContact() const;
+  void HandleMapFetch(const Address& sender_address, const PeerEnvelope& envelope);
 
  private:
   struct Contact {
     Address address;
     TimePoint expiry_time;
-    bool has_local_seed = false;
   };
 
   const NodeRuntime runtime_;

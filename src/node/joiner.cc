@@ -16,7 +16,6 @@ constexpr Duration kFirstRequestDelay = 2ms;
 constexpr Duration kMinRetryDelay = 40ms;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kWarningInterval = 10s;
-constexpr Duration kSeedTimeout = 3s;  // After it, all other seeds may have moved.
 
 }  // namespace
 
@@ -43,11 +42,7 @@ void Joiner::SendRequests() {
   std::string header;
   AppendEnvelope({}, header);
   const TimePoint now = runtime_.loop.Now();
-  std::vector<Address> seeds = seeds_.TakeNextAddresses();
-  if (now >= start_time_ + kSeedTimeout) {
-    if (const auto contact = address_exchange_.ChooseJoinContact()) seeds.push_back(*contact);
-  }
-  for (const Address& seed : seeds) {
+  for (const Address& seed : seeds_.TakeNextAddresses()) {
     runtime_.peer_network.Send(seed, PeerPriority::kUrgent, header, message.SerializeAsString());
   }
   if (now >= next_warning_time_) {
@@ -68,9 +63,7 @@ void Joiner::HandleMessage(const Address& sender, std::string_view message) {
       !parsed.ParseFromArray(message.data(), message.size())) {
     return;
   }
-  if (parsed.has_map_fetch()) {
-    return address_exchange_.HandleMapFetch(sender, *envelope, parsed.map_fetch());
-  }
+  if (parsed.has_map_fetch()) return address_exchange_.HandleMapFetch(sender, *envelope);
   if (!retry_timer_.IsRunning() || parsed.join_reply().token() != token_) return;
   retry_timer_.Cancel();
   const Status version_status =

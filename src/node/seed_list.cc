@@ -16,10 +16,6 @@ std::vector<Address> SeedList::GetAddresses() const {
   return addresses;
 }
 
-bool SeedList::IsConfigured(const Address& address) const {
-  return std::ranges::count(options_.resolve_seeds(), address) > 0;
-}
-
 std::vector<Address> SeedList::TakeNextAddresses() {
   options_.refresh_seeds(/*max_wait=*/0s);
   const std::vector<Address> all_addresses = GetAddresses();

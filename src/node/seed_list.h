@@ -15,7 +15,6 @@ class SeedList {
       : options_(options), known_addresses_(std::move(known_addresses)) {}
 
   std::vector<Address> GetAddresses() const;
-  bool IsConfigured(const Address& address) const;
 
   // Returns the next few addresses, in rotation. Never the local one.
   std::vector<Address> TakeNextAddresses();

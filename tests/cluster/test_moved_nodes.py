@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 
 from local_cluster import wait_until
 from node_processes import run_nodes
@@ -46,8 +47,12 @@ def test_majority_resumes_through_a_seed_with_an_empty_disk(create_cluster):
     prepare_move(cluster)
     set_only_seed(cluster, 3)
     shutil.rmtree(cluster.get_node_directory(3) / "data")
+    set_key(cluster.config_path, "seeds", [f"127.0.0.1:{cluster.get_node_port(1) + PORT_OFFSET}"])
     with run_nodes(cluster, *cluster.get_node_numbers()):
         cluster.run("create", "/file", "--timeout", 60)
+        time.sleep(5)
+        # It may be meant for another cluster, since its own seeds name none of these nodes.
+        assert not (cluster.get_node_directory(3) / "data" / "identity").exists()
 
 
 def test_shard_serves_at_new_addresses_without_the_controller(create_cluster):

@@ -153,11 +153,7 @@ void MapRelay::FetchFromAnyNode() {
       loop_.GenerateRandom() % nodes.size() >= GetMaxSearchingNodeCount(copy_.map(), messenger_)) {
     return;
   }
-  for (const Address& seed : seeds_.TakeNextAddresses()) {
-    pb::NodeMessage message = CreateFetch();
-    message.mutable_map_fetch()->set_is_for_configured_seed(seeds_.IsConfigured(seed));
-    messenger_.SendNodeMessage(seed, message);
-  }
+  for (const Address& seed : seeds_.TakeNextAddresses()) FetchFrom(seed);
   if (nodes.empty()) return;
   const pb::NodeRecord& node =
       std::next(nodes.begin(), loop_.GenerateRandom() % nodes.size())->second;
