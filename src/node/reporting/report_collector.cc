@@ -85,7 +85,7 @@ void ReportCollector::AskThroughProxies(uint64_t query_id) {
     for (const pb::NodeReport& report : query.reports) {
       if (report.node() != messenger_.local_node()) proxies.push_back(report.node());
     }
-    std::ranges::partition(proxies, [&](NodeId proxy) {
+    std::partition(proxies.begin(), proxies.end(), [&](NodeId proxy) {
       return get_domain(proxy) != get_domain(node) &&
              get_domain(proxy) != get_domain(messenger_.local_node());
     });

@@ -70,7 +70,7 @@ Status PositionFile::RecordPosition(uint64_t position, bool syncs_directory) {
   const std::string old_name = std::exchange(name_, FormatName({position, identity_hash_}));
   if (!file_system_.Rename(old_name, name_).ok()) {
     name_.clear();
-    const Status status = file_system_.Remove(old_name);
+    Status status = file_system_.Remove(old_name);
     if (!status.ok() && status.code() != ErrorCode::kNotFound) return status;
   }
   return syncs_directory || !Exists() ? file_system_.SyncDirectory() : Status();
