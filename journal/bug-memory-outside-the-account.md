@@ -32,6 +32,9 @@ That test reached 154 of 128 MiB within 10 s before these fixes.
 | Random test: jemalloc kept up to 40 MiB of freed pages | Within 64 MiB of the limit, it returns them at once | System calls; not measured |
 | Random test: an urgent snapshot's writes of 4 MiB took over 10 MiB of buffers | These, Raft's buffers and the request queues follow the limit | Smaller queues below 2 GiB |
 | Random test: a received snapshot was loaded while a background thread still freed the old state | The load waits, and the replica drops its cuts | Milliseconds |
+| Random test, in runs of 5 minutes: 138 of 128 MiB. After a restart, the first replica's replay and cuts took the memory of those that were still loading | The sizes of the snapshot files are reserved from the start | One more `open` for each replica |
+| A tester of the fixes, a model: failing renames with long paths reached 159 of 128 MiB | The smaller queues | As above |
+| The same tester: small updates of wide files during a migration reached 146 of 128 MiB | The writes in flight are limited by the size of recent results | About 100 such updates in flight at 128 MiB, and 1,600 from 2 GiB |
 | By the code: a node that passed 85% while it loaded a snapshot took the other states for its capacity, which would purge its trash | The capacity is not set during a load | None |
 
 The tests are `follower_memory_test.cc`, `memory_limit_test.cc` and `pinned_pages_test.cc` in `tests/simulation/scenarios`, `tests/unit/node/memory_account_test.cc`,
@@ -47,5 +50,6 @@ and `test_wider_locations.py` and `test_wide_directory_memory.py` in `tests/clus
 
 ## What stays open
 
+- A node of 128 MiB has little margin: the random test still reaches 125 MiB.
 - The rows in bold of `memory-bounds.md`, and the suspended follower that must lead.
 - `bug-backup-with-full-trash.md` and `bug-garbage-escapes-quotas.md`.

@@ -30,7 +30,7 @@ that follow the input. Percentages are of the memory limit; "up to 85%" means th
 | The stack of a reclaim | 2,048 directories for each level of depth |
 | A follower that catches up, a replica that is built from the log, the replay at a restart | The allowance: up to 92%, plus 1% |
 | A received snapshot | Refused above 92%. The old state is freed first |
-| The snapshots that a restart loads | They fitted before, and a state that shrinks by an eighth gets a new one. **Not checked** |
+| The snapshots that a restart loads | Reserved before any replay. They fitted before, and a state that shrinks by an eighth gets a new one. **Their sum is not checked** |
 | `recover-shard` | See `bug-recovery-reissues-versions.md` |
 
 ## Copies of a tree
@@ -52,6 +52,7 @@ All share the limit of pinned pages: up to 92%, at least 1%, and 1% more for ent
 | Those walks | Slices of 256 directories, or of 1,024 entries, for each level of depth |
 | `admin check` | The same, and 2% of the tree for directory keys, in as many passes as that needs |
 | The index of the trash | One record for each tree, which its removal reserves |
+| The results and effects of writes in flight | Two request queues, by the size of recent results |
 | Effects that a migration has yet to send | What the budget has left, from 1 to 64 MiB |
 | Each queue of waiting requests: lookups, scans, writes, lock waiters, renames, relays | 1/256, from 512 KiB to 8 MiB. All relays together have eight times that |
 | Client connections and their buffers | An eighth and a sixteenth |

@@ -40,6 +40,9 @@ class MemoryAccount {
   // What the state may add by any means. Negative if it is already larger than that permits.
   int64_t state_headroom_bytes() const { return state_headroom_bytes_; }
 
+  // The largest size of the states. Unlike the headroom, it does not shrink during a load.
+  int64_t GetStateCeilingBytes() const { return static_cast<int64_t>(state_ceiling_bytes_); }
+
  private:
   void UpdateStateHeadroom(double resident_fraction, uint64_t state_bytes, bool is_loading);
 

@@ -28,8 +28,8 @@ bool HasTreeCopy(const LocalReplicas::Member& member) {
 
 }  // namespace
 
-void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes,
-                      uint64_t resident_bytes) {
+void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes, uint64_t resident_bytes,
+                      int64_t unreserved_bytes) {
   const int64_t replica_count = CountMemoryShares(replicas);
   const int64_t pinning_count = std::ranges::count_if(
       replicas.members(), [](const auto& item) { return HasTreeCopy(*item.second); });
@@ -42,8 +42,10 @@ void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes,
     const EntryTree& tree = member->replica->state().name_space.tree();
     const int64_t share_count = HasTreeCopy(*member) ? pinning_count : replica_count;
     // The pinned pages and the free space of the tree's heap are already resident.
-    const double max_bytes = static_cast<double>(tree.GetHeapBytes() - tree.GetMemoryBytes()) +
-                             std::min(headroom_bytes, headroom_bytes / share_count);
+    const double max_bytes =
+        std::min(static_cast<double>(tree.GetHeapBytes() - tree.GetMemoryBytes()) +
+                     std::min(headroom_bytes, headroom_bytes / share_count),
+                 (unreserved_bytes - kMinFreeBytes) / replica_count);
     member->context->max_pinned_bytes =
         static_cast<uint64_t>(std::max(max_bytes, kMinPinnedFraction * limit_bytes / share_count));
     member->context->pinned_reserve_bytes =

@@ -10,7 +10,10 @@ namespace ridgeway {
 // `limit_bytes` above 0.
 
 // Sets ReplicaContext::max_pinned_bytes and pinned_reserve_bytes, and drops the cuts above that.
-void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes, uint64_t resident_bytes);
+// Pinned pages get no more than `unreserved_bytes`, which the snapshots that are being loaded
+// leave.
+void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes, uint64_t resident_bytes,
+                      int64_t unreserved_bytes);
 
 // Sets ReplicaContext::state_allowance_bytes from MemoryAccount::state_headroom_bytes.
 void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64_t headroom_bytes);

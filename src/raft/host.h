@@ -110,6 +110,9 @@ class Host {
   // On the leader of a group, the smallest budget of this node and the voters that are up.
   virtual MemoryBudget GetMemoryBudget(GroupId id) const = 0;
 
+  // The size of all states, once the snapshots that are being received or loaded are installed.
+  virtual uint64_t GetReservedStateBytes() const = 0;
+
   // Refuses each snapshot with which the states would exceed `max_bytes`, as it does for
   // Options::max_state_bytes. See GroupStatus::refused_state_bytes.
   virtual void LimitStateBytes(uint64_t max_bytes) = 0;

@@ -3,6 +3,7 @@
 RIDGEWAY_MEMORY_TEST_SECONDS and RIDGEWAY_MEMORY_TEST_SEED vary the random test.
 """
 
+import asyncio
 import collections
 import concurrent.futures
 import os
@@ -16,6 +17,7 @@ from memory_workload import LONG_PATH, MemoryWorkload, is_no_space
 from test_wide_directory_memory import read_memory_mib
 
 MEMORY_LIMIT_MIB = 128
+MAX_RENAME_GROWTH_MIB = 25
 THREAD_COUNT = 4
 DURATION_S = float(os.environ.get("RIDGEWAY_MEMORY_TEST_SECONDS", 20))
 SEED = int(os.environ.get("RIDGEWAY_MEMORY_TEST_SEED", 1))
@@ -77,10 +79,41 @@ def inject_faults(cluster, deadline):
             cluster.start()
 
 
-def test_random_operations_on_full_nodes(create_cluster):
-    cluster = create_cluster(node_count=4, start=False)
+def start_cluster(create_cluster, node_count):
+    cluster = create_cluster(node_count=node_count, start=False)
     cluster.run("cluster", "start", "--directory", cluster.directory, "--nodes", cluster.node_count,
                 "--base-port", cluster.base_port, "--memory-limit-mib", MEMORY_LIMIT_MIB)
+    return cluster
+
+
+def test_failing_renames_with_long_paths(create_cluster):
+    cluster = start_cluster(create_cluster, node_count=3)
+    cluster.run("admin", "balancer", "off")
+    for shard in (1, 2):
+        cluster.run("mkdir", "-p", f"/shard-{shard}{LONG_PATH}")
+        cluster.run("admin", "migrate", f"/shard-{shard}", "--to", shard)
+
+    async def rename_missing_files():
+        async with ridgeway.AsyncClient(cluster.config_path, timeout=60) as client:
+            for _ in range(3):
+                results = await asyncio.gather(*(
+                    client.rename(f"/shard-1{LONG_PATH}/{index}", f"/shard-2{LONG_PATH}/{index}")
+                    for index in range(128)), return_exceptions=True)
+                assert {type(result) for result in results} == {FileNotFoundError}
+
+    async def run_clients():
+        await asyncio.gather(*(rename_missing_files() for _ in range(48)))
+
+    pids = [cluster.get_node_pid(number) for number in cluster.get_node_numbers()]
+    initial_mib = max(read_memory_mib(pid, "VmHWM") for pid in pids)
+    asyncio.run(run_clients())
+    growth_mib = max(read_memory_mib(pid, "VmHWM") for pid in pids) - initial_mib
+    print(f"growth: {growth_mib} MiB")
+    assert growth_mib < MAX_RENAME_GROWTH_MIB
+
+
+def test_random_operations_on_full_nodes(create_cluster):
+    cluster = start_cluster(create_cluster, node_count=4)
     directories = []
     fill_cluster(cluster, directories)
     check_peak_sizes(cluster, f"the creation of {len(directories)} directories")

@@ -51,11 +51,17 @@ void LoadMonitor::TakeSample() {
   CheckClockAndCertificate();
 
   const std::vector<raft::GroupStatus> groups = replicas_.host().GetGroupStatuses();
-  memory_account_.Update(usage.resident_bytes, state_bytes,
-                         std::ranges::any_of(groups, MayBeLoadingState));
+  const bool is_loading = std::ranges::any_of(groups, MayBeLoadingState);
+  memory_account_.Update(usage.resident_bytes, state_bytes, is_loading);
   if (const uint64_t limit_bytes = options_.memory_limit_bytes; limit_bytes != 0) {
-    LimitPinnedPages(replicas_, limit_bytes, usage.resident_bytes);
-    LimitStateGrowth(replicas_, limit_bytes, memory_account_.state_headroom_bytes());
+    // A replica that has its state must not take the memory of those that are still loading theirs.
+    const uint64_t reserved_bytes = replicas_.host().GetReservedStateBytes();
+    const int64_t unreserved_bytes =
+        is_loading ? memory_account_.GetStateCeilingBytes() - static_cast<int64_t>(reserved_bytes)
+                   : INT64_MAX;
+    LimitPinnedPages(replicas_, limit_bytes, usage.resident_bytes, unreserved_bytes);
+    LimitStateGrowth(replicas_, limit_bytes,
+                     std::min(memory_account_.state_headroom_bytes(), unreserved_bytes));
     LimitRouteGrowth(replicas_, memory_account_.GetBudget().write_bytes);
     load_.set_spare_memory_bytes(memory_account_.GetBudget().write_bytes);
   }

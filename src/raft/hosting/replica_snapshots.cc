@@ -62,6 +62,7 @@ ReplicaSnapshots::ReplicaSnapshots(HostContext& host, Consensus& consensus,
 }
 
 void ReplicaSnapshots::Load(BackgroundExecutor executor) {
+  store_.MeasureFile();
   store_.Load(state_machine_.CreateLoader(), executor);
 }
 

@@ -36,6 +36,15 @@ Result<bool> CopyBlocks(SnapshotSource& source, SnapshotImage& image) {
 
 }  // namespace
 
+// The load reports any error.
+void SnapshotStore::MeasureFile() {
+  const auto file = file_system_.Open(GetSnapshotFileName(group_), FileSystem::OpenMode::kExisting);
+  if (!file.ok()) return;
+  if (const Result<uint64_t> size_bytes = (*file)->GetSize(); size_bytes.ok()) {
+    reception_.state_bytes = *size_bytes;
+  }
+}
+
 void SnapshotStore::Load(std::unique_ptr<SnapshotLoader> loader, BackgroundExecutor executor) {
   StartJob(Job::kLoad, executor, {.group = group_}, std::move(loader));
   if (!image_->GetLoader().IsFreeingState()) return LoadBlocks();

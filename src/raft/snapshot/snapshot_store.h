@@ -56,6 +56,9 @@ class SnapshotStore {
     return IsIdle() || IsWriting() ? 0 : reception_.state_bytes;
   }
 
+  // For the start-up, since it blocks. Takes the file's size for GetIncomingStateBytes.
+  void MeasureFile();
+
   // Each requires IsIdle.
   void Load(std::unique_ptr<SnapshotLoader> loader, BackgroundExecutor executor);
   void Write(const SnapshotHeader& header, std::unique_ptr<SnapshotSource> source);

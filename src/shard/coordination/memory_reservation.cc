@@ -67,10 +67,17 @@ std::optional<pb::ShardReply> ReserveMemory(const ShardContext& context,
 }
 
 bool TryReserveWriteMemory(const ShardContext& context, const Request& request,
-                           size_t encoded_bytes, size_t unapplied_count) {
+                           size_t encoded_bytes, size_t unapplied_count, size_t entry_bytes) {
+  // A small write of a wide file copies all its locations into its result and a migration's
+  // effects.
+  if (unapplied_count * entry_bytes > 2 * context.node.request_queue_bytes) {
+    RIDGEWAY_COVER("memory.write_waits_for_wide_entries");
+    return false;
+  }
+  const uint64_t page_bytes = std::max<uint64_t>(kTypicalPageBytes, entry_bytes);
   const EntryTree& tree = context.state.name_space.tree();
   if (tree.HasCopy() &&
-      tree.GetPinnedBytes() + unapplied_count * kTypicalPageBytes > context.node.max_pinned_bytes) {
+      tree.GetPinnedBytes() + unapplied_count * page_bytes > context.node.max_pinned_bytes) {
     RIDGEWAY_COVER("memory.write_waits_for_pinned_pages");
     return false;
   }

@@ -13,9 +13,10 @@ std::optional<pb::ShardReply> ReserveMemory(const ShardContext& context,
                                             const pb::ShardRequest& request);
 
 // Returns false if a client's `request` of `encoded_bytes` must wait for memory, behind
-// `unapplied_count` others. A write that fails with no_space needs none, and so returns true.
+// `unapplied_count` others that change entries of about `entry_bytes`. A write that fails with
+// no_space needs none, and so returns true.
 bool TryReserveWriteMemory(const ShardContext& context, const Request& request,
-                           size_t encoded_bytes, size_t unapplied_count);
+                           size_t encoded_bytes, size_t unapplied_count, size_t entry_bytes);
 
 // Reserves the memory that each node of the cluster needs for `prefix_bytes` more in the prefixes
 // of all routes.

@@ -256,7 +256,8 @@ void WriteService::StartWrite(PendingWrite& write, std::string_view encoded) {
   } else if (context_.node.delays_growth && MayNeedMemory(request_, context_.node.memory_budget)) {
     RIDGEWAY_COVER("trash.create_waits_for_purge");
     Answer(write, {Disposition::kOverloaded}, request_);
-  } else if (!TryReserveWriteMemory(context_, request_, encoded.size(), proposed_.size())) {
+  } else if (!TryReserveWriteMemory(context_, request_, encoded.size(), proposed_.size(),
+                                    recent_entry_bytes_)) {
     Answer(write, {Disposition::kOverloaded}, request_);
   } else if (!TryReserveRemoval(request_)) {
     RIDGEWAY_COVER("trash.removal_waits_for_memory");
@@ -427,6 +428,7 @@ void WriteService::OnWriteApplied(const Request& request, std::string_view encod
     if (request.operation == Operation::kRename) rename_probe_.RecordChange(request.destination);
   }
   if (applied.result) {
+    recent_entry_bytes_ = std::max(applied.result->entry.size(), recent_entry_bytes_ * 15 / 16);
     // If the result is not new, an earlier leader may have failed before it recorded the event.
     if (applied.partition != nullptr || request.write_id.issued_at_us <= leadership_start_us_) {
       RecordEvent(write, *applied.result);

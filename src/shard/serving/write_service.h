@@ -138,8 +138,9 @@ class WriteService {
   std::string batch_;
   WriteBatchHeader batch_header_;
   boost::circular_buffer<PendingWrite*> proposed_;
-  size_t bulk_bytes_ = 0;         // Of the bulk writes in `proposed_`. `window_` counts the others.
-  size_t lock_waiter_bytes_ = 0;  // Includes the writes that wait for `rename_probe_`.
+  size_t bulk_bytes_ = 0;  // Of the bulk writes in `proposed_`. `window_` counts the others.
+  size_t recent_entry_bytes_ = 0;  // A decaying maximum over the results of applied writes.
+  size_t lock_waiter_bytes_ = 0;   // Includes the writes that wait for `rename_probe_`.
   TimePoint next_unreserved_removal_time_;
   std::map<uint64_t, PendingWrite*> in_transaction_;
   Timer overdue_timer_{context_.loop};

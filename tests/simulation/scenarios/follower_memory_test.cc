@@ -95,6 +95,22 @@ TEST_F(FollowerMemoryTest, OutgrownFollowerReplaysItsLogWithinItsLimit) {
   RemoveGrowth();
 }
 
+TEST_F(FollowerMemoryTest, ReplayLeavesMemoryForASnapshotThatIsStillLoading) {
+  const ShardId shard =
+      test_.cluster().FindMember(follower_index_)->replicas().members().rbegin()->first;
+  test_.MkdirOnShard("/b", shard);
+  OutgrowFollower();
+  GetFollowerMachine().Kill();
+  DiskConditions& disk = GetFollowerMachine().GetDisk().GetConditions();
+  disk.min_latency = disk.max_latency = 200ms;
+  test_.cluster().StartNode(follower_index_);
+  ASSERT_TRUE(test_.simulator().RunUntil(
+      [&] { return test_.cluster().FindMember(follower_index_) != nullptr; }, 60s));
+  ExpectLimitHoldsFor(15s);
+  disk = {};
+  RemoveGrowth();
+}
+
 TEST_F(FollowerMemoryTest, OutgrownFollowerCountsTowardTheMajority) {
   OutgrowFollower();
   const size_t leader_index = test_.GetLeaderIndex(kFirstShard);

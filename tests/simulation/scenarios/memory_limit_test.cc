@@ -63,6 +63,49 @@ TEST_P(RewriteMemoryTest, EntriesThatCompressWorseStayWithinTheLimit) {
 
 INSTANTIATE_TEST_SUITE_P(IsRename, RewriteMemoryTest, testing::Bool());
 
+TEST(MemoryLimitTest, FewSmallUpdatesOfWideFilesAreLoggedAtOnce) {
+  constexpr int kClientCount = 20;
+  constexpr int kFileCount = 40;
+  Scenario test(1, [](size_t, NodeOptions& options) { options.memory_limit_bytes = 128 << 20; });
+  test.Mkdir("/a");
+  CreateLargeFiles(test, "/a", kFileCount);
+  std::vector<Future> updates;
+  const auto start_update = [&](int index) {
+    updates.push_back(test.StartOnLoop([index](AsyncClient& client, const auto& done) {
+      client.Update(fmt::format("/a/{}", index), {.size = 1},
+                    [done](const auto& result) { done(result.code()); });
+    }));
+  };
+  std::vector<AsyncClient*> clients;
+  while (clients.size() < kClientCount) {
+    start_update(0);
+    test.Wait(updates.back());
+    clients.push_back(test.ReplaceClient());
+  }
+  for (size_t index = 0; index < test.cluster().GetNodeCount(); ++index) {
+    DiskConditions& disk = test.cluster().GetMachine(index).GetDisk().GetConditions();
+    disk.min_latency = disk.max_latency = 20ms;
+  }
+  for (AsyncClient* client : clients) {
+    test.UseClient(client);
+    for (int index = 0; index < kFileCount; ++index) start_update(index);
+    test.simulator().RunFor(100us);
+  }
+  const ReplicaMetrics& metrics = test.cluster()
+                                      .FindMember(test.GetLeaderIndex(kFirstShard))
+                                      ->replicas()
+                                      .FindReplica(kFirstShard)
+                                      ->metrics();
+  uint64_t max_commit_size = 0;
+  while (!std::ranges::all_of(updates, [](const Future& update) { return update->has_value(); })) {
+    const uint64_t applied_count = metrics.applied_write_count;
+    test.simulator().RunFor(10ms);
+    max_commit_size = std::max(max_commit_size, metrics.applied_write_count - applied_count);
+  }
+  for (const Future& update : updates) EXPECT_EQ(*update, kOk);
+  EXPECT_LT(max_commit_size, 200) << "each of these updates copies 8 KiB";
+}
+
 TEST(MemoryLimitTest, RestartDoesNotLoadARemovedTree) {
   Scenario test(
       1, [](size_t, NodeOptions& options) { options.raft.min_snapshot_log_bytes = 256 << 10; });

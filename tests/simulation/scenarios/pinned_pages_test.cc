@@ -100,6 +100,13 @@ TEST_P(PinnedPagesTest, SnapshotTransferEndsUnderSteadyUpdates) {
   resident_bytes_ = 0;
 }
 
+TEST_P(PinnedPagesTest, WritesWaitForPinnedPagesOnlyOnAFullNode) {
+  test_.Mkdir("/a");
+  IsolateFollowerDuringCreates();
+  network_.Heal();
+  EXPECT_EQ(DeleteFilesDuringSlowCopy("memory.write_waits_for_pinned_pages") > 0, GetParam());
+}
+
 INSTANTIATE_TEST_SUITE_P(IsFull, PinnedPagesTest, testing::Bool());
 
 }  // namespace

@@ -336,7 +336,9 @@ TEST_F(DelayedGarbageTest, QuotaLimitsTheQueuedLocations) {
                     [done](const auto& entry) { done(entry.code()); });
     }));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(test_.Wait(test_.StartCreate("/other")), kOk), "StartCreate");
+  const ErrorCode create_code = test_.Wait(test_.StartCreate("/other"));
+  ASSERT_THAT(create_code, testing::AnyOf(kOk, kNoSpace));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, kOk), "create_code");
 }
 
 // A known issue: a cut pins the purged trees, and a full trash leaves little memory for them.
@@ -363,6 +365,7 @@ TEST_F(TrashMemoryTest, BackupSurvivesPurgesOfAFullTrash) {
   };
   ASSERT_GT(count_cuts(), 0);
   for (int index = 0; index < 8 && count_cuts() > 0; ++index) TrashLargeTree("/tree", 100);
+  ASSERT_FALSE(ListEvents("tree_purged").empty());
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_cuts(), 0), "count_cuts");
 }
 
