@@ -12,3 +12,6 @@ Found by the second history tester, a model.
 
 **Cost.** Each quota with a silent shard polls all shards every 8 s. If that shard keeps another partition, the moved one counts
 twice in the estimate until it returns.
+
+A tester of the fix, a model, got `quota_exceeded` at 602 of 1,000 entries that way. Such a refusal is now `unavailable`. That it refuses at all is
+open (`SumThatRepeatsAPartitionRefusesOnlyAsRetryable`): an exact sum needs the usage of each partition in every poll.

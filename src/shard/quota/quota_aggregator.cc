@@ -30,6 +30,17 @@ QuotaAggregator::QuotaAggregator(EntryId directory_id, ShardId shard, pb::QuotaL
   restriction_.clear_is_unconfirmed();
 }
 
+bool QuotaAggregator::HasSilentOwner() const {
+  return std::ranges::any_of(members_, [](const auto& member) { return member.second.is_silent; });
+}
+
+pb::QuotaRestriction QuotaAggregator::restriction() const {
+  pb::QuotaRestriction restriction = restriction_;
+  restriction.set_is_unconfirmed(IsRestrictive(restriction) && missing_checksum_ != 0 &&
+                                 HasSilentOwner());
+  return restriction;
+}
+
 QuotaAggregator::ShardUsageList QuotaAggregator::SaveUsages() const {
   ShardUsageList usages;
   for (const auto& [shard, member] : members_) {
@@ -60,10 +71,8 @@ void QuotaAggregator::SetLimits(const pb::QuotaLimits& limits) {
 std::vector<ShardId> QuotaAggregator::StartRound(ShardId shard_count, TimePoint now) {
   ++round_;
   members_.try_emplace(shard_);
-  const bool has_silent_owner =
-      std::ranges::any_of(members_, [](const auto& member) { return member.second.is_silent; });
   const bool has_gap = missing_checksum_ != 0 && round_ >= first_search_round_;
-  if ((has_gap || has_silent_owner) && shard_count > 0 && now >= search_time_ + search_interval_) {
+  if ((has_gap || HasSilentOwner()) && shard_count > 0 && now >= search_time_ + search_interval_) {
     RIDGEWAY_COVER("quota.searches_all_shards");
     search_time_ = now;
     search_interval_ = std::min(2 * search_interval_, kMaxSearchInterval);

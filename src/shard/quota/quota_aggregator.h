@@ -28,7 +28,8 @@ class QuotaAggregator {
   const Usage& usage() const { return usage_; }
   bool is_exact() const { return is_exact_; }
   const pb::QuotaLimits& limits() const { return limits_; }
-  const pb::QuotaRestriction& restriction() const { return restriction_; }
+  // It is unconfirmed if the sum may repeat a partition that has left a silent shard.
+  pb::QuotaRestriction restriction() const;
   uint64_t round() const { return round_; }
   size_t pending_poll_count() const { return pending_poll_count_; }
 
@@ -73,6 +74,7 @@ class QuotaAggregator {
     uint64_t round = 0;
   };
 
+  bool HasSilentOwner() const;
   void DropObsoleteReplies();
   void VerifySum(bool is_consistent);
   bool UpdateRestriction(TimePoint now);
