@@ -30,6 +30,8 @@ refuses a waiting write after 450 ms.
 while send intervals keep its queue short. Clients then began to forward 14,000 times in `WritesRecoverFromAnOverload`, which failed for 8 seeds of 20. Forwarding now needs four
 successive timeouts, and no overload in the last 3 s; no seed fails. So a client that is cut off from an overloaded leader waits until the overload ends.
 
-**Tests.** `WriteForwardingTest` and `OverloadCausesNoForwarding`.
+A tester of the fixes, a model, found that a firewall's prompt rejections did not count as timeouts. They do now. And only the reply to a write ends the forwarding, since TCP alone may be blocked.
+
+**Tests.** `WriteForwardingTest`, `RejectedWriteTest` and `OverloadCausesNoForwarding`.
 
 **Cost.** The first write takes over 500 ms, later ones one more hop, and one every 5 s a timeout. The flag is stored in the log, and has no effect there.

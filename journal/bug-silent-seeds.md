@@ -23,6 +23,9 @@ node may make a needless handshake.
 If all seeds are host names, opening a client waits for the name server, up to its timeout. In Python, that wait held the GIL and ignored Ctrl-C. It now releases the
 GIL, and runs the interrupt check every 50 ms (`test_signal_ends_the_wait_for_the_name_server`).
 
+That exposed Python to a fault that C++ already had, as a tester of the fixes, a model, found: in 3% of the processes, a child that was forked while another thread opened the first client
+hung. It had inherited the lock of a static initializer. Those initializers now run at load time or under a `ForkGuard` (`test_fork_while_another_thread_opens_the_first_client`).
+
 The fallback on a parent's addresses had never worked. The table was a static variable of a function template, so the writer and the reader each had their own. A
 developer, a model, noticed that after making the same mistake. The clients tester, a model, found that a prompt error of the resolver skipped the fallback too.
 `test_child_needs_no_name_server` covers both. The fallback also serves a child that was forked while another thread held a lock of `getaddrinfo`.

@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import shutil
+import socket
 import subprocess
 import sys
 
@@ -41,6 +42,41 @@ def run_forking_client(cluster, *arguments):
 @pytest.mark.parametrize("arguments", [[], [""]], ids=["silent", "failing"])
 def test_child_needs_no_name_server(cluster, arguments):
     run_forking_client(cluster, *arguments)
+
+
+def test_child_uses_the_nodes_of_its_parent_if_the_seeds_are_silent(cluster):
+    with socket.create_server(("127.0.0.2", cluster.base_port)):
+        run_forking_client(cluster, "127.0.0.2")
+
+
+# Each trial is a process in which nothing of the library has run yet.
+FORK_DURING_OPEN_SOURCE = """
+import os, signal, sys, threading, time, ridgeway
+def run_in_children(function, count):
+    pids = []
+    for _ in range(count):
+        if (pid := os.fork()) == 0:
+            os._exit(function())
+        pids.append(pid)
+    return any([os.waitpid(pid, 0)[1] for pid in pids])
+def look_up_root():
+    signal.alarm(30)
+    return not ridgeway.Client(sys.argv[1], timeout=20).lookup("/")
+def run_trial():
+    threading.Thread(target=ridgeway.Client, args=[sys.argv[1]]).start()
+    time.sleep(trial_index % 20 * 1e-4)
+    return run_in_children(look_up_root, 6)
+deadline = time.monotonic() + 15
+for trial_index in range(300):
+    assert time.monotonic() > deadline or not run_in_children(run_trial, 1)
+"""
+
+
+def test_fork_while_another_thread_opens_the_first_client(cluster):
+    config_path = write_config(cluster, [f"localhost:{cluster.base_port}",
+                                         f"127.0.0.1:{cluster.base_port}"])
+    subprocess.run([sys.executable, "-c", FORK_DURING_OPEN_SOURCE, config_path], check=True,
+                   timeout=120)
 
 
 def test_child_stays_if_the_seeds_name_a_restored_copy(create_cluster):

@@ -28,5 +28,7 @@ def test_mtime_is_right_when_two_restarted_domains_disagree(create_cluster):
                                  env=get_clock_environment(offset_s)))
             stack.callback(process.kill)
         client = stack.enter_context(ridgeway.Client(cluster.config_path, timeout=60))
-        mtime_s = client.create("/file").mtime_ns / 1e9
-        assert mtime_s == pytest.approx(time.time() + OUTAGE_S, abs=120)
+        error_s = client.create("/file").mtime_ns / 1e9 - (time.time() + OUTAGE_S)
+        with convert_setup_assertions():
+            assert error_s in (pytest.approx(0, abs=120), pytest.approx(CLOCK_ERROR_S, abs=120))
+        assert error_s == pytest.approx(0, abs=120)

@@ -294,7 +294,9 @@ void Dispatcher::EndOutage(TimePoint now) {
 }
 
 void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
-  call.binding.channel->leader_silence.OnReply(node);
+  if (call.GetRequestClass() == RequestClass::kWrite) {
+    call.binding.channel->leader_silence.OnWriteReply(node);
+  }
   if (reply.send_interval_us != 0) outage_.OnOverload(now);
   // A follower knows of its leader's overload only from recent log entries.
   if (reply.send_interval_us != 0 ||

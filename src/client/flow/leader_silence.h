@@ -9,7 +9,8 @@ namespace ridgeway {
 // then go through a follower.
 class LeaderSilence {
  public:
-  void OnWriteTimeout(const Address& leader, TimePoint sent_at, TimePoint now) {
+  // For a timeout, or a refusal by the network.
+  void OnWriteLost(const Address& leader, TimePoint sent_at, TimePoint now) {
     if (leader != leader_ || now - last_timeout_at_ > 2 * kForwardingDuration) {
       *this = {};
       leader_ = leader;
@@ -22,7 +23,7 @@ class LeaderSilence {
     last_timeout_at_ = now;
   }
 
-  void OnReply(const Address& node) {
+  void OnWriteReply(const Address& node) {
     if (node == leader_) *this = {};
   }
 

@@ -40,6 +40,14 @@ bool IsLeaderOverloaded(const Call& call, TimePoint now) {
          call.binding.channel->GetQueue(RequestClass::kWrite).IsOverloaded(now);
 }
 
+void RecordLoss(const Call& call, TimePoint now) {
+  const Call::Binding& binding = call.binding;
+  if (call.GetRequestClass() == RequestClass::kWrite &&
+      binding.node == binding.channel->replicas.GetLeader()) {
+    binding.channel->leader_silence.OnWriteLost(binding.node, binding.sent_at, now);
+  }
+}
+
 bool NeedsForwarding(const Call& call, TimePoint now) {
   return call.GetRequestClass() == RequestClass::kWrite &&
          call.binding.channel->ForwardsWrites(now);
@@ -291,10 +299,7 @@ RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {
   if (is_lost || binding.timeout_count > 1)
     queue.GetWindow(binding).OnCongestion(binding.sent_at, now);
   binding.channel->replicas.OnFailure(binding.node);
-  if (request_class == RequestClass::kWrite &&
-      binding.node == binding.channel->replicas.GetLeader()) {
-    binding.channel->leader_silence.OnWriteTimeout(binding.node, binding.sent_at, now);
-  }
+  RecordLoss(call, now);
   if (request_class == RequestClass::kLookup && !binding.is_overdue) OnSlowRead(binding.node, now);
   // A stated overload explains the loss, and the retry can share the queue's next frame.
   if (queue.IsOverloaded(now)) {
@@ -317,6 +322,7 @@ RetryPolicy::Decision RetryPolicy::OnUnreachable(Call& call, TimePoint now) {
   RecordFailure(call, /*needs_token=*/false);
   binding.channel->replicas.OnFailure(binding.node);
   breakers_.OnFailure(binding.node, now);
+  RecordLoss(call, now);
   if (!HasTriedAllReplicas(binding)) return {};
   return {.delay = GenerateBackoff(now - binding.first_sent_at), .rechecks_route = true};
 }

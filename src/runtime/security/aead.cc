@@ -3,6 +3,7 @@
 #include <openssl/evp.h>
 #include <sodium.h>
 
+#include <atomic>
 #include <cstring>
 
 #include "base/check.h"
@@ -12,11 +13,12 @@ namespace ridgeway {
 namespace {
 
 void InitializeSodium() {
-  static const bool is_initialized = [] {
-    const ForkGuard fork_guard;
-    return sodium_init() >= 0;
-  }();
-  RIDGEWAY_CHECK(is_initialized);
+  // A dynamic initializer would hold a lock while it waits for the ForkGuard.
+  static constinit std::atomic<bool> is_initialized = false;
+  if (is_initialized) return;
+  const ForkGuard fork_guard;
+  RIDGEWAY_CHECK(sodium_init() >= 0);
+  is_initialized = true;
 }
 
 OpenSslPointer<EVP_CIPHER_CTX> CreateCipherContext() {

@@ -12,6 +12,11 @@ namespace {
 // Readers are preferred, so guards may nest.
 pthread_rwlock_t fork_lock = PTHREAD_RWLOCK_INITIALIZER;
 
+// Not a local variable: a fork during its initialization would leave it locked in the child.
+[[maybe_unused]] const int registration = pthread_atfork(
+    [] { pthread_rwlock_wrlock(&fork_lock); }, [] { pthread_rwlock_unlock(&fork_lock); },
+    [] { pthread_rwlock_init(&fork_lock, nullptr); });
+
 OpenSslPointer<BIO> OpenInput(std::string_view text) {
   return OpenSslPointer<BIO>(BIO_new_mem_buf(text.empty() ? "" : text.data(), text.size()));
 }
@@ -28,9 +33,6 @@ std::string CollectOutput(Writer writer) {
 }  // namespace
 
 ForkGuard::ForkGuard() {
-  [[maybe_unused]] static const int registration = pthread_atfork(
-      [] { pthread_rwlock_wrlock(&fork_lock); }, [] { pthread_rwlock_unlock(&fork_lock); },
-      [] { pthread_rwlock_init(&fork_lock, nullptr); });
   pthread_rwlock_rdlock(&fork_lock);
   // Every use of OpenSSL starts here. The destructor of a global object may be the last.
   [[maybe_unused]] static const int result = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);

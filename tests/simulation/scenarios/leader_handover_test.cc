@@ -199,6 +199,43 @@ TEST_P(WriteForwardingTest, LeaderChecksTheGrantsOfTheClient) {
   EXPECT_EQ(WaitUnderLoad(test_.StartCreate("/a/other")), ErrorCode::kPermissionDenied);
 }
 
+// Like a firewall that rejects the packets for one node.
+class RejectingTransport final : public ClientTransport {
+ public:
+  RejectingTransport(Process& process, const Address& rejected_node)
+      : loop_(process.GetLoop()),
+        transport_(process.CreateClientTransport()),
+        rejected_node_(rejected_node) {}
+
+  void SetHandler(Handler* handler) override { transport_->SetHandler(handler_ = handler); }
+
+  void Send(const Address& node, GroupId destination, std::string_view frame,
+            Delivery delivery) override {
+    if (node != rejected_node_) return transport_->Send(node, destination, frame, delivery);
+    loop_.StartTimer(100us, [this] { handler_->OnUnreachable(rejected_node_); });
+  }
+
+ private:
+  EventLoop& loop_;
+  const std::unique_ptr<ClientTransport> transport_;
+  const Address rejected_node_;
+  Handler* handler_ = nullptr;
+};
+
+using RejectedWriteTest = WriteForwardingTest;
+
+TEST_F(RejectedWriteTest, ClientWritesIfItsPacketsToTheLeaderAreRejected) {
+  Process& process = test_.simulator().AddMachine().Start();
+  test_.UseClient(&process.Adopt(CreateAsyncClient(
+      process.GetLoop(), std::make_unique<RejectingTransport>(process, leader_address_),
+      {test_.cluster().GetAddresses()}, {})));
+  const uint64_t term = GetTerm();
+  const Future write = test_.StartCreate("/a/file");
+  while (!write->has_value()) load_.OfferRequests(create_, 20'000, 5ms);
+  EXPECT_EQ(test_.Wait(write), ErrorCode::kOk);
+  EXPECT_EQ(GetTerm(), term);
+}
+
 INSTANTIATE_TEST_SUITE_P(, WriteForwardingTest, testing::Bool());
 
 }  // namespace

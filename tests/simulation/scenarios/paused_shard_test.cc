@@ -133,7 +133,8 @@ TEST_F(PausedShardTest, ControlRequestDoesNotWaitForAPausedSeed) {
   seed.Pause();
   std::array<pb::ControlRequest, 2> requests;
   requests[0].mutable_locate()->set_path("/");
-  requests[1].mutable_set_balancer()->set_enabled(false);
+  requests[1].mutable_drain_node()->set_node(1);  // A change that needs only the controller.
+  requests[1].mutable_drain_node()->set_cancel(true);
   for (const pb::ControlRequest& request : requests) {
     int64_t max_latency_ms = 0;
     for (int index = 0; index < 100 && max_latency_ms < 100; ++index) {

@@ -174,7 +174,10 @@ void ClusterBinding::SurveySeeds() {
 }
 
 void ClusterBinding::OnSeedsSurveyed(const SurveyResult& result) {
-  if (result.labels.empty() && result.has_silent_node) return SurveySeeds();
+  if (result.labels.empty() && result.has_silent_node &&
+      FindParentNodes(inherited_label_.cluster_id).empty()) {
+    return SurveySeeds();
+  }
   const Result<uint64_t> elected_id = result.ChooseCluster();
   if (!is_inherited_label_final_ && elected_id.ok() && result.HasMajority(*elected_id) &&
       *elected_id != inherited_label_.cluster_id) {
