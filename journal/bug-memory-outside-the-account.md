@@ -48,6 +48,16 @@ and `test_wider_locations.py` and `test_wide_directory_memory.py` in `tests/clus
 - A replay's first allowance was computed before its snapshot had loaded, so a restarted follower reached 121%.
 - The minimum for routes was a fraction of the leader's own limit, which let a large leader overflow a small node.
 
+### Regressions
+
+A tester of these fixes, a model, restarted nodes whose compressed logs each held a large tree and its removal. The peaks of the replays overlapped.
+
+- Suspended replays without a leader looked like a lasting shortage, and purged the trash. They now count as loading.
+- A lagging peer ignored a suspended replica's requests, so that replica never applied its log, and nobody led. The peer now refuses them.
+- The replays reached 224 of 128 MiB. A snapshot is now also due when the state is 3% of the limit below its peak since the last one.
+
+`tests/simulation/scenarios/replay_memory_test.cc` shows the three.
+
 ## What stays open
 
 - A node of 128 MiB has little margin: the random test still reaches 125 MiB.

@@ -86,7 +86,9 @@ TrashLimiter::ReplicaSurvey TrashLimiter::SurveyReplicas(
     if (replica == nullptr) continue;
     const uint64_t state_bytes = replica->state().GetBytes();
     survey.state_bytes += state_bytes;
-    survey.is_loading |= group.is_loading;
+    // Without a leader, nothing shows to what size a suspended replay leads.
+    survey.is_loading |=
+        group.is_loading || (group.leader == kNoNode && group.applied_index < group.commit_index);
     const TrashIndex& trash = replica->trash_index();
     survey.has_unmeasured_trash |= trash.trees().empty() && replica->state().name_space.HasTrash();
     if (trash.HasLongGarbageDelay()) {

@@ -87,6 +87,8 @@ ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) con
   if (has_shrunk && saved_state_bytes_ - state_bytes > host_.options.min_snapshot_log_bytes / 4) {
     return Urgency::kDue;
   }
+  // Its replay would likewise pass through the largest state since the snapshot.
+  if (peak_state_bytes_ > state_bytes + host_.options.max_state_bytes / 32) return Urgency::kDue;
   if (host_.log->IsIdle() && !state_.IsBehindInApply()) allowed_bytes /= kIdleRatioDivisor;
   // Growth of the state counts too, because compressed entries understate the work of a replay.
   allowed_bytes -= static_cast<double>(state_bytes - std::min(state_bytes, saved_state_bytes_));
@@ -101,13 +103,14 @@ double ReplicaSnapshots::GetLogFillRatio(double allowed_bytes) const {
 void ReplicaSnapshots::StartWrite() {
   pinned_log_bytes_ = log_bytes_;
   write_start_time_ = host_.loop.Now();
-  pinned_state_bytes_ = GetStateBytes();
+  peak_state_bytes_ = pinned_state_bytes_ = GetStateBytes();
   store_.Write(DescribeAppliedState(), state_machine_.PinSnapshot());
 }
 
 void ReplicaSnapshots::Tick(bool is_pinning) {
   store_.Tick();
   UpdateSuspension();
+  peak_state_bytes_ = std::max(peak_state_bytes_, GetStateBytes());
   RequestSnapshotIfDue();
   if (!pending_base_ || ShouldDelayCompaction(is_pinning)) return;
   consensus_.AdoptSnapshot(pending_base_->position, pending_base_->membership);
@@ -130,8 +133,8 @@ bool ReplicaSnapshots::MustStopGrowing() const {
 
 void ReplicaSnapshots::UpdateSuspension() {
   const Duration tick_interval = host_.options.tick_interval;
-  // A peer that requests or offers a snapshot without a leader lacks its state or has a shorter
-  // log.
+  // A peer that requests, offers or refuses a snapshot without a leader lacks its state or has a
+  // shorter log.
   const bool is_election_blocked = is_suspended_ && host_.loop.Now() < peer_contact_expiry_;
   if (is_election_blocked) leaderless_time_ += tick_interval;
   if (state_.leader != kNoNode) leaderless_time_ = {};
@@ -222,7 +225,11 @@ void ReplicaSnapshots::HandleRequest(NodeId sender, const Message& request) {
   consensus_.AdoptTerm(request.term);
   consensus_.LearnCommittedPosition(request.position);
   on_changed_();
-  if (!HasState() || state_.conditions.applied_index < request.position.index) return;
+  if (!HasState()) return;
+  if (state_.conditions.applied_index < request.position.index) {
+    // A suspended requester must learn that no other replica can lead.
+    return SendBulk(sender, {.type = MessageType::kSnapshotReply, .flags = kRejected});
+  }
   RIDGEWAY_COVER("raft.snapshot_sent_without_leader");
   SendTo(sender);
 }
@@ -401,7 +408,7 @@ Status ReplicaSnapshots::Install(SnapshotImage& image) {
   file_header_ = header;
   consensus_.AdoptSnapshot(header.position, header.membership);
   RestartLogCount();
-  saved_state_bytes_ = GetStateBytes();
+  peak_state_bytes_ = saved_state_bytes_ = GetStateBytes();
   replay_job_.Wake();
   return Status();
 }

@@ -134,6 +134,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   uint64_t pinned_log_bytes_ = 0;    // The part that the snapshot being written covers.
   uint64_t saved_state_bytes_ = 0;   // EstimateSnapshotBytes at the last snapshot.
   uint64_t pinned_state_bytes_ = 0;  // The same for the snapshot that is being written.
+  uint64_t peak_state_bytes_ = 0;    // The maximum since then.
   double threshold_factor_ = 1;
   TimePoint write_start_time_;
   TimePoint next_write_time_;

@@ -1,0 +1,104 @@
+// The logs of several shards each hold a large tree and its removal, and are replayed together.
+
+#include "simulation/scenarios/trash_fixture.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+constexpr uint64_t kLimitBytes = 1'000'000;
+
+struct ReplaySettings {
+  uint64_t limit_bytes = 100 * kLimitBytes;
+  uint64_t max_state_bytes = UINT64_MAX;
+  uint64_t min_snapshot_log_bytes = raft::Options().min_snapshot_log_bytes;
+};
+
+class ReplayMemoryTest : protected ReplaySettings, public TrashTest {
+ protected:
+  ReplayMemoryTest()
+      : TrashTest([this](size_t, NodeOptions& options) {
+          options.replacement_delay = 1h;
+          options.memory_limit_bytes = limit_bytes;
+          options.raft.max_state_bytes = max_state_bytes;
+          options.raft.min_snapshot_log_bytes = min_snapshot_log_bytes;
+        }) {}
+
+  void WriteAndRemoveTree(const std::string& path) {
+    ASSERT_EQ(CreateLargeFiles(path, 1200), 0);
+    ASSERT_EQ(test_.Wait(test_.StartRemoveTree(path)), kOk);
+    test_.simulator().RunFor(5s);
+  }
+
+  std::vector<size_t> ListNodesOfFirstShard() {
+    std::vector<size_t> indexes;
+    VisitReplicas(test_.cluster(), [&](size_t index, raft::Group&, const Replica& replica) {
+      if (replica.state().shard() == kFirstShard) indexes.push_back(index);
+    });
+    return indexes;
+  }
+
+  void RestartNodes(const std::vector<size_t>& indexes = {0, 1, 2, 3, 4, 5}) {
+    for (const size_t index : indexes) test_.cluster().GetMachine(index).Kill();
+    for (const size_t index : indexes) test_.cluster().StartNode(index);
+  }
+};
+
+TEST_F(ReplayMemoryTest, SuspendedReplaysPurgeNothing) {
+  for (ShardId shard = 2; shard <= Scenario::kShardCount; ++shard) {
+    test_.MkdirOnShard(fmt::format("/{}", shard), shard);
+    ASSERT_EQ(CreateLargeFiles(fmt::format("/{}/trashed", shard), 20), 0);
+    TrashTree(fmt::format("/{}/trashed", shard));
+  }
+  WriteAndRemoveTree("/tree");
+  limit_bytes = kLimitBytes;
+  const std::vector<size_t> indexes = ListNodesOfFirstShard();
+  for (const size_t index : indexes) test_.cluster().GetMachine(index).Kill();
+  test_.cluster().StartNode(indexes[2]);
+  test_.simulator().RunFor(20s);
+  limit_bytes = 100 * kLimitBytes;
+  for (const size_t index : {indexes[0], indexes[1]}) test_.cluster().StartNode(index);
+  test_.simulator().RunFor(10s);
+  EXPECT_EQ(test_.ListTrash().size(), Scenario::kShardCount - 1);
+}
+
+TEST_F(ReplayMemoryTest, SuspendedAndLaggingReplicasElectALeader) {
+  min_snapshot_log_bytes = 4 << 10;
+  RestartNodes();
+  test_.Create("/file");
+  const std::vector<size_t> indexes = ListNodesOfFirstShard();
+  test_.cluster().GetMachine(indexes[2]).Kill();
+  ASSERT_EQ(CreateLargeFiles("/compacted", 50), 0);
+  test_.simulator().RunFor(5s);
+  min_snapshot_log_bytes = raft::Options().min_snapshot_log_bytes;
+  RestartNodes({indexes[0], indexes[1]});
+  WriteAndRemoveTree("/tree");
+
+  test_.cluster().GetMachine(indexes[0]).Kill();
+  limit_bytes = kLimitBytes;
+  RestartNodes({indexes[1]});
+  test_.simulator().RunFor(3s);
+  limit_bytes = 100 * kLimitBytes;
+  test_.cluster().StartNode(indexes[2]);
+  test_.simulator().RunFor(10s);
+  EXPECT_EQ(test_.Lookup("/compacted/0"), kOk);
+  test_.cluster().StartNode(indexes[0]);
+}
+
+TEST_F(ReplayMemoryTest, RestartDoesNotReplayARemovedTree) {
+  max_state_bytes = 10 * kLimitBytes;
+  RestartNodes();
+  WriteAndRemoveTree("/tree");
+  RestartNodes();
+  const auto has_large_state = [&] {
+    bool is_large = false;
+    VisitReplicas(test_.cluster(), [&](size_t, raft::Group&, const Replica& replica) {
+      is_large |= replica.state().GetBytes() > kLimitBytes / 2 ||
+                  replica.metrics().applied_write_count > 500;
+    });
+    return is_large;
+  };
+  EXPECT_FALSE(test_.simulator().RunUntil(has_large_state, 5s));
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation
