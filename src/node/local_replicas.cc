@@ -226,6 +226,11 @@ void LocalReplicas::UpdateSpaceLimits(SpaceLevel local_level) {
     context->max_retry_bytes =
         std::clamp(budgeted_bytes, std::min(kMinRetryBytes, context->max_retry_bytes),
                    context->max_retry_bytes);
+    // A limit below the table's size would stop its known clients too. This margin admits no new
+    // one.
+    const uint64_t table_bytes = total_bytes - other_bytes;
+    context->max_retry_bytes = std::max(context->max_retry_bytes,
+                                        std::min(table_bytes + table_bytes / 16, max_total_bytes));
   }
 }
 

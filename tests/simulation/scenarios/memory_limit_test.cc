@@ -106,6 +106,24 @@ TEST(MemoryLimitTest, FewSmallUpdatesOfWideFilesAreLoggedAtOnce) {
   EXPECT_LT(max_commit_size, 200) << "each of these updates copies 8 KiB";
 }
 
+TEST(MemoryLimitTest, OtherRetryTablesDoNotStopAKnownClient) {
+  Scenario test(1, [](size_t, NodeOptions& options) { options.max_retry_bytes = 16'000; });
+  for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+    test.MkdirOnShard(fmt::format("/{}", shard), shard);
+  }
+  AsyncClient* const known_client = test.ReplaceClient();
+  for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+    const uint64_t table_bytes = shard == kFirstShard ? 13'500 : 1500;
+    for (int index = 0; test.FindLeaderState(shard)->retries.GetBytes() < table_bytes; ++index) {
+      ASSERT_EQ(test.Wait(test.StartCreate(fmt::format("/{}/{}", shard, index))), kOk);
+      test.ReplaceClient();
+    }
+  }
+  test.simulator().RunFor(1s);
+  test.UseClient(known_client);
+  EXPECT_EQ(test.Wait(test.StartDelete("/1/0")), kOk);
+}
+
 TEST(MemoryLimitTest, RestartDoesNotLoadARemovedTree) {
   Scenario test(
       1, [](size_t, NodeOptions& options) { options.raft.min_snapshot_log_bytes = 256 << 10; });
