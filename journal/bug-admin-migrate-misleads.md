@@ -10,3 +10,7 @@ A migration that outlasted the command's timeout took effect without an event, s
 quota change that times out now has an event that says so. `CooldownTest.MigrationThatTimesOutHasAnEvent` shows it.
 
 **Cost.** The command moves more data than before. To keep a subdirectory on another shard, migrate it afterwards.
+
+**Open.** The command lists the nested partitions in one node's route table, so it misses one that this node has not learned of yet. A developer, a
+model, found that by reading. `KnownLaggingNodeIssueTest.MigrationMissesANewNestedPartition` is the expected failure. The simulator cannot run the
+command, so the test sends its two requests. A fix that lists the partitions by another request must change the test too.

@@ -32,3 +32,6 @@ pass to its parent. A node that is cut off from the controller goes on splitting
 **Tests.** `CooldownTest`, `NoHotSplitStartsDirectlyAfterItIsTurnedOff` and `SteadyGrowthReturnsNoEntryToAShard`.
 
 **Cost.** About 25 bytes in an event for each record. `admin balancer off` takes up to a report interval longer. In a slower growth, the first shard can stay small for five minutes.
+
+**Expected failures.** `CooldownTest.KnownIssueMergedDirectoriesReturnToTheShardThatTheyLeft` and
+`KnownLaggingNodeIssueTest.NodeWithoutTheControllerSplitsAfterBalancerOff`.

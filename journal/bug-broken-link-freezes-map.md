@@ -12,3 +12,6 @@ Taking the controller's last report instead was rejected, since `status` would t
 **Not fixed.** A follower that is cut off from its leader cannot apply a cut, and a backup waits its `--timeout` for that replica.
 
 **Test.** `BrokenLinkTest`. **Cost.** `status` takes 100 ms longer while a killed node is still recorded as up.
+
+**Expected failure.** `test_backup_does_not_wait_for_a_replica_without_its_leader` breaks one link with incompatible authority keys. With
+`--timeout 3`, each of five backups of an empty namespace took 3.3 s.

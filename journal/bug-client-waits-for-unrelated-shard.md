@@ -35,3 +35,6 @@ therefore uses one estimate for all, which gives 1.08 to 1.10 again.
 
 **Limits.** A node that pauses between the probe and the request still costs 2 s. If a shard's retry table is so full that a client's quota is under 256 results,
 a blocked rename still delays that client's writes to the shard.
+
+**Expected failure.** `KnownBlockedClientIssueTest.BlockedRenameDelaysCreatesWithTheMinimumRetryQuota`. It gets the minimum quota from a small table, and
+not from other clients' results.

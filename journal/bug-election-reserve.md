@@ -17,3 +17,7 @@ Still logged: whatever ends a transaction, repairs, garbage settings and timesta
 **Tests.** `FullDiskTest.*LeaveTheReserveForElections`.
 
 **Cost.** No backup or `admin check` while a shard's majority is at level 3. A budget of some cuts was rejected: each new leader would start with a new one. A full witness that crashes can forget 10 minutes of evidence.
+
+**Expected failures.** `KnownReserveIssueTest` runs one node at level 3 with the production reserve. Its shard stopped serving after 136 restarts, or
+about 250 key rotations (one seed each). The estimate of 250 restarts was too high: with its elections, a restart takes four to eight blocks. The
+node serves again after a restart with free space.

@@ -35,3 +35,6 @@ A tester of the fixes, a model, found that a firewall's prompt rejections did no
 **Tests.** `WriteForwardingTest`, `RejectedWriteTest` and `OverloadCausesNoForwarding`.
 
 **Cost.** The first write takes over 500 ms, later ones one more hop, and one every 5 s a timeout. The flag is stored in the log, and has no effect there.
+
+**Expected failure.** In `KnownBlockedClientIssueTest.ClientThatIsCutOffFromAnOverloadedLeaderCannotWrite`, a create takes 0.2 to 0.4 s before the
+cut, and times out after it (8 of 8 seeds).

@@ -16,3 +16,6 @@ A first version also let the seed join through nodes whose configuration named i
 **Test.** `tests/cluster/test_moved_nodes.py`.
 
 **Cost.** One more message for each fetch of the map while a node has moved. Up to 128 moved nodes ask in each report interval, in place of 16.
+
+**Open.** A client whose only seed is that empty node times out, although the node knows the members' addresses. The expected failure is
+`test_client_finds_moved_nodes_through_a_seed_with_an_empty_disk`.

@@ -31,3 +31,6 @@ kept no list, so a survivor that has been down since before the upgrade can stil
 
 **Cost.** Up to 512 KiB in each replica of a shard whose garbage is collected, and 16 bytes in the command for each freed location. If there are
 any, the offline shards' files are read at least twice. An idle shard beside a busy collector needs the flag even if its survivor is current.
+
+**Expected failure.** `RecoveryFreedFilesTest.KnownIssueFileFreedBeforeTheUpgradeIsRestored` shows the limit above. It logs an acknowledgement in
+the earlier format, and runs no earlier release.

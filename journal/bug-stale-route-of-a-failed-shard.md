@@ -14,3 +14,6 @@ routes whose directory is gone from its path. A report from the transaction's co
 
 **Cost.** One log entry on the parent's shard for each route of a failed shard, at 32 in a report interval. The path is still blocked until then,
 and while the controller has no leader.
+
+**Expected failure.** `LeaderlessControllerTest.KnownIssueFailedShardBlocksTheFormerPathOfItsDirectory`. Dropping the calls to the controller does not
+show it: the test must stop the controller's majority.

@@ -56,3 +56,32 @@ file is stored, and the superseded `end_transaction` raises.
 **One variant still loses a file** *(run: 3 of 3, and 0 of 3 with separate file systems)*. If `asyncio.run` is inside `with fs.transaction`,
 the tasks' blocks share one stack. A task that fails then discards the file of another whose block ended normally, and the outer
 block commits without an error.
+
+## Changes from 069f388 to 3a716ef
+
+A second reviewer, a model that wrote none of these changes, read every changed or removed line in `tests/`.
+
+| Change | Verdict |
+| --- | --- |
+| `test_majority_resumes_through_a_seed_with_an_empty_disk` gives its client a member as the seed | Right for the nodes, and documented. But it **dropped a case that fails again** *(run)*, against "one reachable seed is enough". That case is now an expected failure in test_known_issues_empty_seed.py |
+| `ControlRequestDoesNotWaitForAPausedSeed` sends `drain --cancel` instead of `balancer off` | Accepted: the same limit, and still a change of the controller. `balancer off` needs the paused node's confirmation, so it does wait |
+| `MigrationEndsWithSlowDisks` allows 120 syncs instead of 60 s | Stricter at 300 ms (36 s), and **looser at 1.2 s** (144 s), where a whole repeated attempt could now pass. It still checks that the migration ends |
+| `EntryOfAnEarlierTermIsNotCommittedByCountingReplicas` drops only appends | As strict: votes now have a payload too |
+| `UnwitnessedRollbackTest` expects `has_resumed_from_old_disk` only while that node runs | As strict: only the new cases stop it |
+| The migration's memory test has a fixture in which only the source's leader is full | Stricter: it asserts the result, and a second test asserts the abort |
+
+The other changes add cases, tighten checks or share set-up code.
+
+Of the first review's demands, these are met: the multiple of 2^14, safety with overlapping disk damage, the directed test of pinned pages, the
+migration's abort and result, and the nested asyncio transactions. The isolation experiment's control now runs on the recorder's core instead of following the
+observed leader. The expected failures of export, the clocks, the first create and the queued locations accept only their own result. This reviewer
+tightened those of the lost nodes and the short serial. `RefusedWriteIsNotAppliedWithoutTheController` still accepts any error.
+`BackupSurvivesPurgesOfAFullTrash` now requires a purge, but still does not check why its cut ended.
+
+Three testers' scripts no longer reach their verdict *(run, at 5836f9d)*:
+
+| Script | Why it stops | Verdict |
+| --- | --- | --- |
+| A late `garbage enable` configures a new shard | Its partition no longer begins between the command's two requests | Not an effect of that fix. With a delay of 0.25 s instead of 0.15 s, it reaches its case and passes |
+| A quota counts migrated entries twice | The second create fails with `unavailable` instead of `quota_exceeded` | **A partial fix.** The wrong answer is gone, but the create still fails at 60% of the limit. `SumThatRepeatsAPartitionRefusesOnlyAsRetryable` is the expected failure |
+| A former member restores a freed file | `recover-shard` refuses the former voter, and names `--accept-freed-data` | A right fix: no surviving node knows what was freed |

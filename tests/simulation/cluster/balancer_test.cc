@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -314,6 +315,24 @@ TEST_P(CooldownTest, ManualMergeProtectsTheReceivingPartition) {
   request.mutable_merge()->set_path("/data/0");
   ASSERT_TRUE(cluster_->Control(request).ok());
   ExpectLayoutToStayForAMinute();
+}
+
+// A known issue: a merge does not pass the directory's departures to its parent's partition.
+TEST_P(CooldownTest, KnownIssueMergedDirectoriesReturnToTheShardThatTheyLeft) {
+  for (int index = 0; index < 8; ++index) {
+    const std::string path = fmt::format("/data/{}", index);
+    pb::ControlRequest request;
+    request.mutable_migrate()->set_path(path);
+    for (const ShardId destination : {3, 2}) {
+      request.mutable_migrate()->set_destination(destination);
+      ASSERT_TRUE(SendCommand(request));
+    }
+    request.mutable_merge()->set_path(path);
+    ASSERT_TRUE(SendCommand(request));
+  }
+  ExpectLayoutToStayForAMinute();
+  const uint64_t returned_count = CountEntries(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(returned_count, 100), "returned_count");
 }
 
 TEST_P(CooldownTest, PiecesOfAManualSplitDoNotReturnToTheShardThatTheirParentLeft) {

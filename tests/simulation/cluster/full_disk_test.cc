@@ -165,5 +165,58 @@ TEST_P(FullDiskTest, KnownIssueFirstCreateOfAClientWithRoutesTimesOut) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FullDiskTest, GetTestSeeds());
 
+// Known issues: restarts and the controller's entries consume the reserve for elections.
+class KnownReserveIssueTest : public FullDiskTest {
+ protected:
+  static constexpr int kMaxStepCount = 600;
+
+  void SetUp() override {
+    StartCluster({.node_count = 1, .configure_node = [](size_t, NodeOptions& options) {
+                    options.log.block_bytes = 4096;
+                    options.log.reserve_bytes = 64 << 20;  // The production value.
+                  }});
+    ASSERT_EQ(Create("/file"), ErrorCode::kOk);
+    ASSERT_NO_FATAL_FAILURE(ReachLastSpaceLevel());
+    ASSERT_EQ(RestartAndLookUp(), ErrorCode::kOk);
+  }
+
+  // Verifies that only the lack of space stopped the node.
+  void TearDown() override {
+    for (const Status& error : cluster_->GetFatalErrors()) {
+      EXPECT_EQ(error.code(), ErrorCode::kNoSpace) << error.ToString();
+    }
+    EXPECT_EQ(RestartAndLookUp(/*free_bytes=*/1 << 30), ErrorCode::kOk);
+  }
+
+  ErrorCode RestartAndLookUp(uint64_t free_bytes = 0) {
+    if (cluster_->GetMachine(0).IsRunning()) cluster_->GetMachine(0).Kill();
+    SetFreeBytes(0, free_bytes);
+    cluster_->StartNode(0);
+    const ErrorCode code = Lookup("/file");
+    EXPECT_THAT(code, testing::AnyOf(ErrorCode::kOk, ErrorCode::kUnavailable));
+    return code;
+  }
+};
+
+TEST_P(KnownReserveIssueTest, RestartsExhaustTheReserve) {
+  ErrorCode code = ErrorCode::kOk;
+  for (int count = 0; count < kMaxStepCount && code == ErrorCode::kOk; ++count) {
+    code = RestartAndLookUp();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
+}
+
+TEST_P(KnownReserveIssueTest, KeyRotationsExhaustTheReserve) {
+  for (int count = 0; count < kMaxStepCount; ++count) {
+    SetFreeBytes(0, 0);
+    cluster_->GetMachine(0).JumpWallClock(25h);  // Exceeds the rotation interval.
+    simulator_.RunFor(2s);
+  }
+  const ErrorCode code = RestartAndLookUp();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownReserveIssueTest, GetTestSeeds());
+
 }  // namespace
 }  // namespace ridgeway::simulation

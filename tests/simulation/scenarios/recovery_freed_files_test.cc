@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/garbage_messages.h"
 #include "recovery/reformation.h"
+#include "shard/state/command_entry.h"
 #include "simulation/scenarios/lost_majority_scenario.h"
 
 // The survivor has files that another shard has deleted, and whose data a collector has freed.
@@ -173,6 +175,39 @@ TEST_F(RecoveryFreedFilesTest, DelayThatExceedsTheLostTimeNeedsNoFlag) {
   ASSERT_GT(CollectGarbage(), kMaxFreedLocationCount);
   LoseMajorityAndRecover();
   EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk);
+}
+
+// A known issue: an acknowledgement of a feature version before 5 records neither its locations
+// nor that the shard's list is incomplete.
+TEST_F(RecoveryFreedFilesTest, KnownIssueFileFreedBeforeTheUpgradeIsRestored) {
+  CreateWithLocations("/lost/file");
+  StopSurvivor();
+  PublishAndDelete("/lost/file");
+  ASSERT_EQ(ReadGarbage().locations.size(), 1);
+  pb::ShardCommand command;  // Without `records_freed_locations`.
+  command.mutable_garbage()->mutable_acknowledge()->set_end(UINT64_MAX);
+  // A leader applies only the commands that it has built itself, so it restarts before the commit.
+  const size_t leader_index = GetLeaderIndex(published_shard_);
+  Machine& leader = cluster().GetMachine(leader_index);
+  simulator().GetNetwork().StallDelivery(leader.GetAddress(), 200ms);
+  ASSERT_TRUE(FindGroup(leader_index, published_shard_)
+                  ->Propose(EncodeCommandEntry(command), /*priority=*/{})
+                  .ok());
+  simulator().RunFor(100ms);
+  leader.Kill();
+  cluster().StartNode(leader_index);
+  simulator().RunFor(3s);
+  pb::ControlRequest request;
+  request.mutable_garbage()->set_shard(published_shard_);
+  const Result<pb::ControlReply> reply = cluster().Control(request);
+  ASSERT_TRUE(reply.ok()) << reply.status().ToString();
+  ASSERT_EQ(reply->garbage().replies(0).header().location_count(), 0);
+  LoseMajority();
+  if (const Status status = recovery_.RecoverAll(); !status.ok()) {
+    ASSERT_THAT(status.message(), HasSubstr("--accept-freed-data"));
+  }
+  const ErrorCode code = Lookup("/lost/file");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, ErrorCode::kOk), "code");
 }
 
 }  // namespace

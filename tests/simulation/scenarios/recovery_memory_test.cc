@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
 #include "simulation/scenarios/simulated_recovery.h"
@@ -58,6 +59,29 @@ TEST_F(RecoveryMemoryTest, ShardThatGrowsStaysOfflineUntilItsNodeHasMemory) {
   const Status status = recovery_.RecoverAll();
   EXPECT_TRUE(status.ok()) << status.ToString();
   EXPECT_EQ(test_.Lookup("/0/file"), ErrorCode::kOk);
+}
+
+// A known issue: a replica builds and retains the whole inventory, whatever its memory budget.
+TEST_F(RecoveryMemoryTest, KnownIssueInventoryHasNoReservation) {
+  test_.Mkdir("/data");
+  test_.CreateFiles("/data", kFileCount);
+  // Consecutive ids would be encoded as one range.
+  for (int index = 0; index < kFileCount; index += 2) {
+    ASSERT_EQ(test_.Wait(test_.StartDelete("/data/file-" + std::to_string(index))), ErrorCode::kOk);
+  }
+  const size_t leader_index = test_.GetLeaderIndex(kFirstShard);
+  uint64_t inventory_bytes = 0;
+  recovery_.SetCallHook([&](const pb::ControlRequest& request) {
+    if (request.cut().shard() == kFirstShard && request.cut().inventory().includes_ids()) {
+      const Result<pb::ControlReply> reply = test_.cluster().ControlAt(leader_index, request);
+      if (reply.ok()) inventory_bytes = reply->cut().audit_part().total_bytes();
+    }
+    return Status();
+  });
+  const Status status = RecoverOnFullNode();
+  ASSERT_TRUE(status.ok()) << status.ToString();
+  ASSERT_GT(inventory_bytes, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(inventory_bytes, uint64_t{kFileCount / 4}), "inventory_bytes");
 }
 
 }  // namespace
