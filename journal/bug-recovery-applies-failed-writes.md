@@ -11,18 +11,19 @@ another shard. A recovery from the old leader applied the delete, and a collecto
 so no entry of an earlier term from its index on ever was. The survivor discards them, unless it suspects a divergence. The recovery also removes
 all live locations from the queues.
 
-Four further terms evicted that evidence, so the map now keeps the oldest ones while a voter is down. And no map has the term if the controller
-was lost too. But a leader that was only cut off or paused still knows its commit index. It now discards its own entries beyond it: it has
-acknowledged none, and what a successor has acknowledged is within the reported loss.
+Four further terms evicted that evidence, so the map now keeps the oldest ones while a voter is down.
 
-**Not solved: a leader that has restarted, if no map has the next term.** The commit index is not synced before a reply. So its disk is the same in
+**Not solved: if no map has the next term, because the controller was lost too.** The commit index is not synced before a reply. So its disk is the same in
 two runs: in one, a follower had the entry and the write was acknowledged; in the other, none had it, and the successor refused the retry. That holds for a
 delete, a create and a conditional update alike. I built the other choice, which discards everything beyond the survivor's applied index. It fixed this case,
 and broke 8 tests: among them, a committed rename and a migration lost their last copies. Only a second sync before each reply, or refusals that wait for
 the controller, could tell the runs apart. The first doubles the latency of all writes, and the second ends failover without the controller.
 
-**Tests.** In `RecoveryLastCopyTest`: `WriteThatALaterLeaderHasRefusedIsNotApplied`, `RefusedWriteIsNotAppliedAfterManyFurtherTerms`,
-`LeaderThatWasCutOffDiscardsItsUnacknowledgedWrites`, and the expected failure `RefusedWriteIsNotAppliedWithoutTheController`.
+**A second attempt, undone.** A leader that had not restarted discarded its own entries beyond its commit index, since it had acknowledged none.
+But its successor may have. A tester of the fix, a model, lost an acknowledged create that way, and the last copy of a renamed file. That is worse
+than applying a refused write, and the survivor cannot tell the two apart.
 
-**Cost.** About 50 bytes in the map for each group, and up to 200 while a voter is down. A write in the discarded part that the successor had
-acknowledged is lost with the successor's other writes.
+**Tests.** In `RecoveryLastCopyTest`: `WriteThatALaterLeaderHasRefusedIsNotApplied`, `RefusedWriteIsNotAppliedAfterManyFurtherTerms`, and the
+expected failure `RefusedWriteIsNotAppliedWithoutTheController`. `TimeOfLossIgnoresTheUncommittedWritesOfADeposedLeader` fails with the second attempt.
+
+**Cost.** About 50 bytes in the map for each group, and up to 200 while a voter is down.

@@ -29,14 +29,6 @@ void Consensus::Reform(uint64_t incarnation, std::string_view first_command,
   RIDGEWAY_COVER("raft.group_reformed");
   state_.BecomeFollower(GetFirstTerm(incarnation));
   UpdateLeader();
-  // A leader knows which of its entries it has never acknowledged. A successor may have refused
-  // them.
-  if (former_term_start_.index != 0 && former_term_start_.term == state_.log.GetLast().term) {
-    const LogIndex index = std::max(state_.commit_index + 1, former_term_start_.index);
-    if (first_overwritten_index <= state_.commit_index || index < first_overwritten_index) {
-      first_overwritten_index = index;
-    }
-  }
   // After a divergence, the overwritten entries may be the acknowledged ones.
   if (first_overwritten_index > state_.commit_index &&
       first_overwritten_index <= state_.log.GetLastIndex() &&
@@ -271,7 +263,6 @@ void Consensus::SendReadRequest() {
 // Makes `leader_` agree with the role.
 void Consensus::UpdateLeader() {
   if (state_.role != Role::kLeader) {
-    if (leader_) former_term_start_ = {leader_->GetTerm(), leader_->GetTermStartIndex()};
     leader_.reset();
   } else if (!leader_) {
     state_.ClearSuspectedDivergence();

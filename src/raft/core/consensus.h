@@ -103,7 +103,6 @@ class Consensus {
   PositionRounds position_rounds_{state_, reads_.GetNonce()};
   std::optional<Recovery> recovery_;
   std::optional<Leader> leader_;
-  LogPosition former_term_start_;  // Of the last term that this process has led.
   bool is_preferred_leader_ = false;
   LogIndex last_index_at_tick_ = 0;
   uint64_t idle_tick_count_ = 0;

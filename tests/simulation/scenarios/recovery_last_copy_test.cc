@@ -16,16 +16,6 @@ using testing::IsEmpty;
 using testing::Pair;
 using testing::UnorderedElementsAre;
 
-// Lets no report reach the controller, so that no cluster map gets a new term.
-bool IsRaftOrClientMessage(const Message& message) {
-  if (message.kind != MessageKind::kUrgentPeer && message.kind != MessageKind::kBulkPeer) {
-    return true;
-  }
-  std::string_view body = message.bytes;
-  const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
-  return !envelope || envelope->channel == PeerChannel::kRaft;
-}
-
 class RecoveryLastCopyTest : public testing::Test, public LostMajorityScenario {
  protected:
   // Returns the paths below the one directory that the recovery reports, relative to it.
@@ -58,9 +48,8 @@ class RecoveryLastCopyTest : public testing::Test, public LostMajorityScenario {
     EXPECT_EQ(Wait(StartControl(request)), ErrorCode::kOk);
   }
 
-  // `is_delivered` filters the messages after the survivor is killed or cut off.
-  void FailDeleteThatSurvivorHasLogged(const std::function<bool(const Message&)>& is_delivered,
-                                       bool kills_survivor = true) {
+  // `is_delivered` filters the messages after the survivor has stopped.
+  void FailDeleteThatSurvivorHasLogged(const std::function<bool(const Message&)>& is_delivered) {
     Create("/lost/file");
     WaitUntilQuiescent();
     lost_indexes_ = GetReplicaIndexes(lost_);
@@ -74,13 +63,9 @@ class RecoveryLastCopyTest : public testing::Test, public LostMajorityScenario {
     const Future deletion = StartDelete("/lost/file");
     simulator().RunFor(50ms);
     ASSERT_GT(FindGroup(survivor_index_, lost_)->GetUnappliedBytes(), 0);
-    if (kills_survivor) survivor.Kill();
-    const auto bypasses_survivor = [=, address = survivor.GetAddress()](const Message& message) {
-      return (kills_survivor || (message.source != address && message.destination != address)) &&
-             is_delivered(message);
-    };
+    survivor.Kill();
     simulator().GetNetwork().SetFilter([&](const Message& message) {
-      return message.source != client_address() && bypasses_survivor(message);
+      return message.source != client_address() && is_delivered(message);
     });
     Process& process = simulator().AddMachine().Start();
     AsyncClient& other_client = process.Adopt(CreateAsyncClient(
@@ -89,7 +74,7 @@ class RecoveryLastCopyTest : public testing::Test, public LostMajorityScenario {
     other_client.Rename("/lost/file", "/lost/renamed", {},
                         [&](const auto& result) { is_renamed = result.ok(); });
     ASSERT_TRUE(simulator().RunUntil([&] { return is_renamed; }, 5s));
-    simulator().GetNetwork().SetFilter(bypasses_survivor);
+    simulator().GetNetwork().SetFilter(is_delivered);
     ASSERT_EQ(Wait(deletion), ErrorCode::kNotFound);
     simulator().RunFor(1s);
   }
@@ -209,10 +194,6 @@ TEST_F(RecoveryLastCopyTest, TimeOfLossIgnoresTheUncommittedWritesOfADeposedLead
   ASSERT_TRUE(simulator().RunUntil(
       [&] { return FindGroup(survivor_index_, lost_)->GetUnappliedBytes() > 0; }, 1s));
   LoseMajority();
-  // After a restart, the survivor no longer knows that it has not acknowledged the create.
-  cluster().GetMachine(survivor_index_).Kill();
-  cluster().StartNode(survivor_index_);
-  simulator().RunFor(1s);
   Recover();
   ASSERT_EQ(Lookup("/lost/uncommitted"), ErrorCode::kOk);
   EXPECT_NEAR(recovery_.report().shards.at(lost_).last_write_time_us, committed_time_us, 100'000);
@@ -236,19 +217,16 @@ TEST_F(RecoveryLastCopyTest, RefusedWriteIsNotAppliedAfterManyFurtherTerms) {
   EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk);
 }
 
-TEST_F(RecoveryLastCopyTest, LeaderThatWasCutOffDiscardsItsUnacknowledgedWrites) {
-  FailDeleteThatSurvivorHasLogged(IsRaftOrClientMessage, /*kills_survivor=*/false);
-  LoseMajority();
-  UnblockCalls();
-  simulator().RunFor(2s);
-  Recover();
-  EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk);
-}
-
-// A known issue: without the next term in any map, a survivor that has restarted must take the
-// write as committed.
+// A known issue: without the next term in any map, the survivor must take the write as committed.
 TEST_F(RecoveryLastCopyTest, RefusedWriteIsNotAppliedWithoutTheController) {
-  FailDeleteThatSurvivorHasLogged(IsRaftOrClientMessage);
+  FailDeleteThatSurvivorHasLogged([](const Message& message) {
+    if (message.kind != MessageKind::kUrgentPeer && message.kind != MessageKind::kBulkPeer) {
+      return true;
+    }
+    std::string_view body = message.bytes;
+    const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
+    return !envelope || envelope->channel == PeerChannel::kRaft;
+  });
   LoseMajority();
   UnblockCalls();
   simulator().RunFor(2s);

@@ -203,6 +203,18 @@ TEST_P(RecoveryMembershipTest, IdsOfARecoveryThatNoSurvivorKnowsAreNotIssuedAgai
   EXPECT_EQ(garbage_sequences.size(), 2);
 }
 
+TEST_P(RecoveryMembershipTest, TimeOfLossPrecedesTheDowntimeOfASoleSurvivor) {
+  StartCluster({.node_count = 3});
+  ASSERT_EQ(Create("/file"), ErrorCode::kOk);
+  StopNodes({0, 1, 2});
+  const int64_t stop_time_us = simulator_.AddMachine().Start().GetLoop().GetWallTimeNs() / 1000;
+  simulator_.RunFor(100s);
+  StartNodes({2});
+  SimulatedRecovery recovery(simulator_, *cluster_);
+  ASSERT_TRUE(recovery.RecoverAll().ok());
+  EXPECT_LT(recovery.report().shards.at(kFirstShard).last_write_time_us, stop_time_us);
+}
+
 TEST_P(RecoveryMembershipTest, RemovedNodesThatReturnHandOverTheirShard) {
   StartCluster({.node_count = 7});
   const pb::GroupStatus shard = FindShardApartFromController();
