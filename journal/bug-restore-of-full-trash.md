@@ -21,3 +21,5 @@ would free data without the operator.
 **Two bugs of the first version,** which a tester of the fix, a model, found. It let running clients follow a restore that lacked only trash,
 so the advised `--merge` undid their deletes. They now follow only a complete one. And a second run created the purged trees again, for which
 the cluster purged newer ones. It now skips absent trees that are older than one in the trash.
+Another tester, a model, showed that this also skipped the trees that only a second backup had. It now applies only while a node is over half
+full, and warns (`test_merge_adds_older_trees_while_memory_is_plentiful`).

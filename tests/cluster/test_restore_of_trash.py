@@ -47,3 +47,17 @@ def test_trash_that_does_not_fit_displaces_no_live_entry(create_cluster, start_o
     client.restore_trash(trash_ids[f"/step-{tree_count - 1}"], "/newest")
     assert client.get_disk_usage("/newest").file_count == TRASHED_FILE_COUNT // tree_count
     assert client.get_quota("/newest")
+
+
+def test_merge_adds_older_trees_while_memory_is_plentiful(create_cluster, tmp_path):
+    source, target = create_cluster(node_count=1), create_cluster(node_count=1)
+    client = ridgeway.Client(source.config_path, timeout=60)
+    for path in ("/older", "/newer"):
+        client.mkdir(path)
+        client.remove_tree(path)
+    source.run("backup", tmp_path / "both")
+    client.purge_trash(next(tree.id for tree in client.list_trash() if tree.path == "/older"))
+    source.run("backup", tmp_path / "newer")
+    for name in ("newer", "both"):
+        target.run("restore", tmp_path / name, "--merge")
+    assert len(ridgeway.Client(target.config_path, timeout=60).list_trash()) == 2

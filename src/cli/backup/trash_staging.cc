@@ -50,18 +50,27 @@ Result<uint64_t> TrashStaging::CountEntries(Client& client, const StagedTree& tr
   return 1 + usage->file_count + usage->directory_count;
 }
 
-Status TrashStaging::SkipPurgedTrees(Client& client) {
+Status TrashStaging::SkipPurgedTrees(Session& session) {
+  RIDGEWAY_ASSIGN_OR_RETURN(cluster, session.GetClusterStatus());
+  const auto is_half_full = [](const pb::NodeStatus& node) {
+    return node.load().has_spare_memory_bytes() &&
+           node.load().resident_bytes() > node.load().memory_limit_bytes() / 2;
+  };
+  if (std::ranges::none_of(cluster.nodes(), is_half_full)) return Status();
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   std::vector<StagedTree> trees;
   for (StagedTree& tree : trees_) {
     if (tree.removed_at_ns < last_completed_removal_ns_) {
-      RIDGEWAY_ASSIGN_OR_RETURN(entry_count, CountEntries(client, tree));
+      RIDGEWAY_ASSIGN_OR_RETURN(entry_count, CountEntries(*client, tree));
       if (entry_count == 0) continue;
     }
     trees.push_back(std::move(tree));
   }
   if (trees.size() < trees_.size()) {
-    PrintMessage(fmt::format("skipping {} trees that have left the trash since an earlier restore",
-                             trees_.size() - trees.size()));
+    PrintMessage(
+        fmt::format("warning: skipping {} trees of the backup's trash, for which the cluster might "
+                    "purge newer ones; --path restores each",
+                    trees_.size() - trees.size()));
   }
   trees_ = std::move(trees);
   return Status();
@@ -122,7 +131,7 @@ Status TrashStaging::RestoreTrees(Session& session, TreeCreator create_trees) {
   constexpr double kBatchFraction = 1.0 / 8;  // Each batch reads the backup again.
   if (path_.empty()) return Status();
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
-  RIDGEWAY_RETURN_IF_ERROR(SkipPurgedTrees(*client));
+  RIDGEWAY_RETURN_IF_ERROR(SkipPurgedTrees(session));
   RIDGEWAY_RETURN_IF_ERROR(SpreadOverShards(session));
   std::ranges::stable_sort(trees_, {}, &StagedTree::removed_at_ns);
   for (auto next = trees_.begin(); next != trees_.end();) {

@@ -40,8 +40,8 @@ class TrashStaging {
   Result<uint64_t> CountEntries(Client& client, const StagedTree& tree) const;
 
   // A tree moves to the trash only when all older ones have been begun. So an older one that is now
-  // absent was purged or restored, and creating it again could purge a newer one.
-  Status SkipPurgedTrees(Client& client);
+  // absent was probably purged. If memory is short, creating it again could purge a newer one.
+  Status SkipPurgedTrees(Session& session);
 
   const std::string path_;
   std::vector<StagedTree> trees_;
