@@ -31,3 +31,5 @@ A tester of that fix, a model, found two bugs in it. Writes joined the transacti
 task's rollback ended another's `with` block silently. Only a running owner's transaction is joined now, a block ends only itself,
 and a rollback from elsewhere makes the owner's `end_transaction` raise. A pool's write during a failing inner block is still
 discarded with it, as intended: pyarrow writes that way.
+That made writes bypass the open block of an asynchronous generator whose first task had ended, as a further tester, a model, found. An open block
+is always joined now. A task's block is independent of a `start_transaction` outside its event loop, which may never be ended.

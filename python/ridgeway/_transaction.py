@@ -111,7 +111,8 @@ class Transaction(fsspec.transaction.Transaction):
 
     def find_pending_files(self) -> PendingFiles | None:
         """Returns None outside a transaction."""
-        return self._pending.get(self._find_owner(lambda owner, _: owner.is_running()))
+        return self._pending.get(self._find_owner(
+            lambda owner, pending: owner.is_running() or bool(pending.first_file_indexes)))
 
     def check_no_pending_file(self, paths: list[str]) -> None:
         """Raises if the commit would write a file at or below one of `paths`."""

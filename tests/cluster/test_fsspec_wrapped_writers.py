@@ -129,6 +129,22 @@ def test_unclosed_text_wrapper_of_a_pyarrow_stream_keeps_the_file(request):
     assert file_system.cat(path) != b"partial"
 
 
+def test_block_of_an_asynchronous_generator_outlasts_its_first_task(file_system, path):
+    async def write_steps():
+        with file_system.transaction:
+            for contents in (b"first", b"last"):
+                yield file_system.pipe(path, contents)
+
+    async def run_steps():
+        steps = write_steps()
+        for _ in range(3):
+            assert file_system.cat(path) == b"old"
+            await asyncio.ensure_future(anext(steps, None))
+
+    asyncio.run(run_steps())
+    assert file_system.cat(path) == b"last"
+
+
 def test_write_joins_no_transaction_of_a_task_that_has_ended(file_system, path):
     async def start_transaction():
         file_system.start_transaction()
