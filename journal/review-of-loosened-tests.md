@@ -57,7 +57,7 @@ file is stored, and the superseded `end_transaction` raises.
 the tasks' blocks share one stack. A task that fails then discards the file of another whose block ended normally, and the outer
 block commits without an error.
 
-## Changes from 069f388 to 3a716ef
+## Changes from 069f388 to 4d464f8
 
 A second reviewer, a model that wrote none of these changes, read every changed or removed line in `tests/`.
 
@@ -69,13 +69,14 @@ A second reviewer, a model that wrote none of these changes, read every changed 
 | `EntryOfAnEarlierTermIsNotCommittedByCountingReplicas` drops only appends | As strict: votes now have a payload too |
 | `UnwitnessedRollbackTest` expects `has_resumed_from_old_disk` only while that node runs | As strict: only the new cases stop it |
 | The migration's memory test has a fixture in which only the source's leader is full | Stricter: it asserts the result, and a second test asserts the abort |
+| `LeaderThatWasCutOffDiscardsItsUnacknowledgedWrites` is gone with its fix, which lost acknowledged writes | Accepted. That case is open again, and has the cause that `RefusedWriteIsNotAppliedWithoutTheController` shows |
 
 The other changes add cases, tighten checks or share set-up code.
 
 Of the first review's demands, these are met: the multiple of 2^14, safety with overlapping disk damage, the directed test of pinned pages, the
 migration's abort and result, and the nested asyncio transactions. The isolation experiment's control now runs on the recorder's core instead of following the
 observed leader. The expected failures of export, the clocks, the first create and the queued locations accept only their own result. This reviewer
-tightened those of the lost nodes and the short serial. `RefusedWriteIsNotAppliedWithoutTheController` still accepts any error.
+tightened the three that did not yet: lost nodes, the short serial, and `RefusedWriteIsNotAppliedWithoutTheController`.
 `BackupSurvivesPurgesOfAFullTrash` now requires a purge, but still does not check why its cut ended.
 
 Three testers' scripts no longer reach their verdict *(run, at 5836f9d)*:

@@ -231,7 +231,9 @@ TEST_F(RecoveryLastCopyTest, RefusedWriteIsNotAppliedWithoutTheController) {
   UnblockCalls();
   simulator().RunFor(2s);
   Recover();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk), "/lost/file");
+  const ErrorCode code = Lookup("/lost/file");
+  ASSERT_THAT(code, testing::AnyOf(ErrorCode::kOk, ErrorCode::kNotFound));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
 }
 
 TEST_F(RecoveryLastCopyTest, FormerVoterIsRefusedWhileGarbageIsCollected) {
