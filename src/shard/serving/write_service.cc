@@ -258,6 +258,7 @@ void WriteService::StartWrite(PendingWrite& write, std::string_view encoded) {
     Answer(write, {Disposition::kOverloaded}, request_);
   } else if (!TryReserveWriteMemory(context_, request_, encoded.size(), proposed_.size(),
                                     recent_entry_bytes_)) {
+    RIDGEWAY_COVER("memory.write_waits_for_reservation");
     Answer(write, {Disposition::kOverloaded}, request_);
   } else if (!TryReserveRemoval(request_)) {
     RIDGEWAY_COVER("trash.removal_waits_for_memory");
