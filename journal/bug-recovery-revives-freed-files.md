@@ -34,3 +34,7 @@ any, the offline shards' files are read at least twice. An idle shard beside a b
 
 **Expected failure.** `RecoveryFreedFilesTest.KnownIssueFileFreedBeforeTheUpgradeIsRestored` shows the limit above. It logs an acknowledgement in
 the earlier format, and runs no earlier release.
+
+**Open: no survivor knows that the queue was enabled,** as a tester of the fix, a model, found. The survivor's disk then equals that of a cluster
+without a queue, so only a refusal of every such recovery could prevent it. The command warns that the garbage settings may be lost. The expected
+failure is `RecoveryWithoutGarbageSettingsTest.KnownIssueFreedFileIsRestored`.

@@ -16,13 +16,13 @@ using testing::HasSubstr;
 class RecoveryFreedFilesTest : public testing::Test, public LostMajorityScenario {
  protected:
   // The shard of /published has no voter on the survivor, so it delivers while that is down.
-  RecoveryFreedFilesTest() {
+  explicit RecoveryFreedFilesTest(bool enables_queue = true) {
     ShardId& shard = published_shard_;
     while (GetReplicaIndexes(shard).contains(survivor_index_) || CountLostReplicas(shard) > 1) {
       ++shard;
     }
     MkdirOnShard("/published", shard);
-    EnableQueue(/*version=*/1, /*delay_s=*/0);
+    if (enables_queue) EnableQueue(/*version=*/1, /*delay_s=*/0);
   }
 
   void EnableQueue(uint64_t version, uint64_t delay_s) {
@@ -204,6 +204,29 @@ TEST_F(RecoveryFreedFilesTest, KnownIssueFileFreedBeforeTheUpgradeIsRestored) {
   ASSERT_EQ(reply->garbage().replies(0).header().location_count(), 0);
   LoseMajority();
   if (const Status status = recovery_.RecoverAll(); !status.ok()) {
+    ASSERT_THAT(status.message(), HasSubstr("--accept-freed-data"));
+  }
+  const ErrorCode code = Lookup("/lost/file");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, ErrorCode::kOk), "code");
+}
+
+class RecoveryWithoutGarbageSettingsTest : public RecoveryFreedFilesTest {
+ protected:
+  RecoveryWithoutGarbageSettingsTest() : RecoveryFreedFilesTest(/*enables_queue=*/false) {}
+};
+
+// A known issue: the survivor's disk equals that of a cluster whose queue was never on.
+TEST_F(RecoveryWithoutGarbageSettingsTest, KnownIssueFreedFileIsRestored) {
+  CreateWithLocations("/lost/file");
+  for (size_t index = 0; index < cluster().GetNodeCount(); ++index) {
+    if (index != survivor_index_) lost_indexes_.insert(index);
+  }
+  StopSurvivor();
+  EnableQueue(/*version=*/1, /*delay_s=*/0);
+  PublishAndDelete("/lost/file");
+  ASSERT_EQ(CollectGarbage(), 1);
+  LoseMajority();
+  if (const Status status = recovery_.RecoverAll(/*allows_empty=*/true); !status.ok()) {
     ASSERT_THAT(status.message(), HasSubstr("--accept-freed-data"));
   }
   const ErrorCode code = Lookup("/lost/file");
