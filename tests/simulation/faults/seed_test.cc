@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
 #include "base/coverage.h"
 #include "simulation/faults/seed_run.h"
@@ -47,7 +48,12 @@ TEST(SeedTest, ReachesEveryMarkedBranchOfTransactionsAndMigration) {
     }
     return std::string();
   };
-  for (uint64_t seed = 1; seed <= 500 && !find_unreached_mark().empty(); ++seed) RunSeed(seed);
+  // Under the sanitizers, one thread would come close to the test's timeout.
+  constexpr uint64_t kThreadCount = 4;
+  for (uint64_t seed = 1; seed <= 500 && !find_unreached_mark().empty();) {
+    std::vector<std::jthread> threads;
+    while (threads.size() < kThreadCount) threads.emplace_back([seed = seed++] { RunSeed(seed); });
+  }
   EXPECT_EQ(find_unreached_mark(), "");
 }
 
