@@ -19,3 +19,26 @@ The benchmark marked every window of both commits void because of CPU steal, so
 the latencies are no valid measurement. The lookup p99.9 was higher with the
 fixes in all three pairs, and the slowest lookup of the first run of eea8d4c
 took 561 ms. The cause is unknown: these runs do not rule out a regression.
+
+## The second set of fixes
+
+The same method, with 95d95ac and 6386e36. Each run then added `isolation` with
+one overloaded shard, 5,000 clients and 100,000 operations/s for 18 s. No run had
+a wrong answer or a failed call. The host's cores waited for 1 to 12 s in total
+during a run of 76 s; we did not record whether the benchmark voided a window.
+
+| Each run, in order | 95d95ac | 6386e36 |
+| --- | --- | --- |
+| CPU per operation, µs | 27.0, 26.5, 26.9 | 27.0, 26.6, 26.7 |
+| Lookup p50, ms | 0.83, 0.78, 0.80 | 0.81, 0.79, 0.78 |
+| Lookup p99, ms | 2.3, 1.6, 1.5 | 1.8, 2.0, 1.5 |
+| Lookup p99.9, ms | 6.2, 9.0, 3.6 | 8.1, 12.4, 5.6 |
+| Slowest lookup, ms | 18, 16, 11 | 23, 34, 32 |
+| Write p99, ms | 11.3, 10.3, 8.5 | 12.6, 11.3, 8.8 |
+| `isolation`: lookup p99 ratio of colocated shards | 1.40, 1.46, 1.44 | 1.15, 1.22, 1.15 |
+| Their write p99 ratio | 2.10, 2.97, 1.46 | 0.57, 1.84, 2.02 |
+| A new client's lookup p99 ratio | 2.9, 2.8, 2.7 | 4.0, 3.1, 2.7 |
+
+CPU time is unchanged. The lookup p99.9, the slowest lookup and the write p99 were
+higher with the fixes in all three pairs, for an unknown cause. New clients miss
+P5's factor of 2 in every run of both commits, and writes in one run with the fixes.
