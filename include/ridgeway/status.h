@@ -22,7 +22,7 @@ enum class ErrorCode : uint8_t {
   kNoSpace = 9,
   kVersionMismatch = 10,
   kUnavailable = 11,     // The operation was certainly not applied. It may be retried.
-  kOutcomeUnknown = 12,  // The deadline passed while a write was in doubt.
+  kOutcomeUnknown = 12,  // A write may have been applied, or may still be.
   kIoError = 13,
   kCorruption = 14,
   kQuotaExceeded = 15,
