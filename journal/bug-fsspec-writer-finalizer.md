@@ -40,5 +40,11 @@ finalizer, and no error could reach the caller. Tests: `test_fsspec_wrapped_writ
 
 A tester of that fix, a model, found more. The `__exit__` of any of the known libraries now decides by its own exception, which
 covers `ParquetWriter` in a generator or an `AsyncExitStack`, and pandas over `simplecache`. The `close` that follows
-`_dealloc_warn` is ignored only within the same instruction, since a proxy may never pass it on. One case is open, as an expected
-failure: an unclosed `io.TextIOWrapper` over a pyarrow stream. The stream hides `_dealloc_warn` and calls `close` like a program.
+`_dealloc_warn` is ignored only within the same instruction, since a proxy may never pass it on.
+
+**An unclosed `io.TextIOWrapper` over a pyarrow stream.** The stream hides `_dealloc_warn`, and calls `close` like a program. The native
+stack shows `PyObject_CallFinalizerFromDealloc` directly above Arrow's `Close`, but the cycle collector's functions are static, and
+`gc.get_referrers` does not find unreachable objects. So a function in `gc.callbacks` records for each thread whether it collects. It is in
+C++, because a Python callback can swallow a `KeyboardInterrupt`. A `close` below the program's own `__del__` still stores the file. The cost
+is two calls for each collection. Test: `test_text_wrapper_of_a_pyarrow_stream_stores_only_if_the_program_closes_it`, of which 4 cases
+failed before.

@@ -285,6 +285,12 @@ PYBIND11_MODULE(_native, module) {
   BindEntry(module);
   module.def("get_fork_count", GetForkCount);
 
+  // For gc.callbacks. A callback in Python could run a signal handler, and lose its exception.
+  static thread_local bool is_collecting = false;
+  module.def("record_collection_phase",
+             [](std::string_view phase, py::handle) { is_collecting = phase == "start"; });
+  module.def("is_thread_collecting", [] { return is_collecting; });
+
   const py::class_<Config> config_class(module, "Config");
   module.def("load_config", [](py::handle path, std::optional<double> timeout) {
     ClientConfig config = GetValueOrRaise(LoadClientConfig(ToPath(path).bytes));

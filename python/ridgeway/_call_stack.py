@@ -8,21 +8,27 @@ from __future__ import annotations
 
 import ctypes
 import dis
+import gc
 import itertools
 import sys
 import traceback
 from collections.abc import Iterator
 from types import CodeType, FrameType
 
+from ridgeway import _native
+
 # The context managers of these packages close their file however the block has ended.
 _WRAPPER_PACKAGES = {"codecs", "contextlib", "fsspec", "pandas", "pyarrow", "torch"}
 
 # arrow::io::internal::CloseFromDestructor, which Arrow's buffered and compressed streams call.
 _ARROW_DESTRUCTOR_SYMBOL = b"5arrow2io8internal19CloseFromDestructor"
+_ARROW_CLOSE_SYMBOL = b"5arrow2py14PyOutputStream5Close"
 _MAX_NATIVE_FRAME_COUNT = 40
 
 _libc = ctypes.CDLL(None)
 _libc.backtrace_symbols.restype = ctypes.POINTER(ctypes.c_char_p)
+
+gc.callbacks.append(_native.record_collection_phase)
 
 
 def _get_package(frame: FrameType) -> str:
@@ -91,9 +97,22 @@ def list_call_sites() -> list[tuple[int, int]]:
     return [(id(frame), frame.f_lasti) for frame in _walk_callers()] or [(0, 0)]
 
 
-def is_called_by_finalizer() -> bool:
-    """True if pyarrow calls `close` for a stream or a writer that nobody has closed."""
-    if "pyarrow" not in sys.modules:
+def _is_arrow_closed_by_native_finalizer(symbols: bytes) -> bool:
+    """True if the finalizer of a wrapper in C, such as io.TextIOWrapper, closes an Arrow stream."""
+    _, arrow_symbol, callers = symbols.partition(_ARROW_CLOSE_SYMBOL)
+    if not arrow_symbol:
         return False
+    if b"PyObject_CallFinalizer" in callers.partition(b"PyEval_EvalFrame")[0]:
+        return True
+    # The functions of the cycle collector have no dynamic symbols.
+    return ((_native.is_thread_collecting() or sys.is_finalizing())
+            and all(frame.f_code.co_name != "__del__" for frame in _walk_callers()))
+
+
+def is_called_by_finalizer() -> bool:
+    """True if pyarrow calls `close` for a stream, a writer or a wrapper that nobody has closed."""
+    if "pyarrow" not in sys.modules and not sys.is_finalizing():
+        return False
+    symbols = b"\n".join(_read_native_symbols())
     return (any(frame.f_code.co_name == "__del__" for frame in _list_callers_in("pyarrow"))
-            or any(_ARROW_DESTRUCTOR_SYMBOL in symbol for symbol in _read_native_symbols()))
+            or _ARROW_DESTRUCTOR_SYMBOL in symbols or _is_arrow_closed_by_native_finalizer(symbols))

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import io
 import os
 import pickle
@@ -14,7 +13,6 @@ from unittest import mock
 import fsspec
 import pytest
 
-from expected_failure import convert_setup_assertions
 from ridgeway.object_store import FsspecObjectStore
 from test_fsspec_writers import file_system, for_each_opener, for_each_wrapper, path
 
@@ -118,15 +116,33 @@ def test_exit_of_a_parquet_writer_decides_by_its_own_exception(file_system, path
     assert file_system.cat(path).endswith(b"PAR1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a pyarrow stream passes on the close of a wrapper's finalizer")
-def test_unclosed_text_wrapper_of_a_pyarrow_stream_keeps_the_file(request):
-    pyarrow = pytest.importorskip("pyarrow")
-    with convert_setup_assertions():
-        file_system, path = map(request.getfixturevalue, ["file_system", "path"])
-    io.TextIOWrapper(pyarrow.output_stream(file_system.open(path, "wb"))).write("partial")
-    gc.collect()
-    assert file_system.cat(path) != b"partial"
+@pytest.mark.parametrize("compression", [None, "gzip"])
+@pytest.mark.parametrize(("statement", "is_stored"), [
+    ("del text", False),
+    ("text.cycle = text; del text; gc.collect()", False),
+    ("del file; gc.collect(); sys.exit()", False),
+    ("text.close()", True),
+    ("Owner()", True),
+    ("owner = Owner(); owner.cycle = owner; del owner; gc.collect()", True)])
+def test_text_wrapper_of_a_pyarrow_stream_stores_only_if_the_program_closes_it(
+        file_system, path, compression, statement, is_stored):
+    pytest.importorskip("pyarrow")
+    program = f"""
+import gc, io, pickle, sys, pyarrow
+class Owner:
+    def __del__(self):
+        text.close()
+file = pickle.load(sys.stdin.buffer).open({path!r}, "wb")
+text = io.TextIOWrapper(pyarrow.output_stream(file, compression={compression!r}))
+text.write("new")
+{statement}
+"""
+    subprocess.run([sys.executable, "-c", program], input=pickle.dumps(file_system), check=True)
+    if is_stored:
+        with file_system.open(path, compression=compression) as file:
+            assert file.read() == b"new"
+    else:
+        assert file_system.cat(path) == b"old"
 
 
 def test_block_of_an_asynchronous_generator_outlasts_its_first_task(file_system, path):
