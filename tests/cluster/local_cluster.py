@@ -155,6 +155,12 @@ class LocalCluster:
         assert len(entries_by_path) == len(entries), "export printed a path twice"
         return entries_by_path
 
+    def export_paths_during_renames(self, path: str = "/") -> list[str]:
+        """Returns the paths of an export that may miss a renamed directory, and exit with 1."""
+        result = self.run("export", path, expected_status=None)
+        assert result.returncode in (0, 1), result.stderr
+        return re.findall(r'"path": ?"([^"]*)"', result.stdout)
+
     def get_node_numbers(self) -> range:
         return range(1, self.node_count + 1)
 

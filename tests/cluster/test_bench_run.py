@@ -154,7 +154,7 @@ def test_final_pass_detects_a_lost_write(cluster: LocalCluster) -> None:
     with concurrent.futures.ThreadPoolExecutor() as executor:
         run = executor.submit(run_bench, cluster, "run", "create", *namespace, "--clients", 2,
                               "--rate", 50, "--duration", 6, expected_status=1)
-        paths = wait_until(lambda: [path for path in export_namespace(cluster, root)
+        paths = wait_until(lambda: [path for path in cluster.export_paths_during_renames(root)
                                     if "/w-" in path], "a writer's file")
         cluster.run("rm", paths[0])
     assert run.result()["wrong_answer_examples"] == [
@@ -227,7 +227,8 @@ def test_node_kill_gives_no_wrong_answer(create_cluster: Callable[..., LocalClus
     with concurrent.futures.ThreadPoolExecutor() as executor:
         run = executor.submit(run_bench, cluster, "run", "peak", "--entries", ENTRY_COUNT,
                               "--clients", 20, "--rate", 2000, "--duration", 6)
-        wait_until(lambda: any("-checkpoint/" in path for path in export_namespace(cluster, root)),
+        wait_until(lambda: any("-checkpoint/" in path
+                               for path in cluster.export_paths_during_renames(root)),
                    "the first checkpoint")
         cluster.stop_nodes(1)
     assert (run.result()["wrong_answers"], run.result()["failed_requests"]) == (0, 0)

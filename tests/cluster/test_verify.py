@@ -115,8 +115,8 @@ def test_history_passes_under_a_fault_from_elsewhere(
     cluster = create_cluster()
     with ThreadPoolExecutor() as executor:
         report = executor.submit(run_verify, cluster)
-        # The export exits with 1 if the load renames a directory meanwhile.
-        wait_until(lambda: '.tmp"' in cluster.run("export", "/", expected_status=None).stdout,
+        wait_until(lambda: any(path.endswith(".tmp")
+                               for path in cluster.export_paths_during_renames()),
                    "the start of the load")
         cluster.kill_all_nodes()
         cluster.start()
