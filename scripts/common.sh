@@ -57,7 +57,7 @@ build_preset() {
 
 # Usage: run_ctest PRESET [CTEST_OPTION...]
 run_ctest() {
-  ctest --test-dir "build/$1" --output-on-failure --no-tests=error --progress --timeout 1800 \
+  ctest --test-dir "build/$1" --output-on-failure --no-tests=error --progress --timeout 900 \
     --parallel "$(get_job_count)" "${@:2}"
 }
 

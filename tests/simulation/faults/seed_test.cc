@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <thread>
+#include <vector>
 
 #include "base/coverage.h"
 #include "simulation/faults/seed_run.h"
@@ -48,7 +49,6 @@ TEST(SeedTest, ReachesEveryMarkedBranchOfTransactionsAndMigration) {
     }
     return std::string();
   };
-  // Under the sanitizers, one thread would come close to the test's timeout.
   constexpr uint64_t kThreadCount = 4;
   for (uint64_t seed = 1; seed <= 500 && !find_unreached_mark().empty();) {
     std::vector<std::jthread> threads;
