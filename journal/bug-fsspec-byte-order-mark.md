@@ -6,12 +6,11 @@ Found by the connector tester, a model.
 
 **Cause.** `io.TextIOWrapper` asks for the position, which decides on the mark, only if its file is seekable.
 
-**Fix.** The writer says that it is seekable to the constructor of a text wrapper of fsspec or of this package, and to nobody
-else.
+**Fix.** The writer says that it is seekable if `writable` was called in the same instruction, as by a wrapper's constructor. The first
+version looked for the frame of `__init__`, and so missed the plain `io.TextIOWrapper` of pandas, as another connector tester found.
 
 **Other options.** Always claiming it would send libraries that test `seekable` into a `seek` that fails.
 
-**Test.** `test_text_has_one_byte_order_mark`.
+**Tests.** `test_text_has_one_byte_order_mark` and `test_foreign_text_wrapper_writes_one_byte_order_mark`.
 
-**Cost.** None. A plain `io.TextIOWrapper` that a program puts around a binary writer behaves as around a pipe or any other fsspec
-writer.
+**Cost.** None.

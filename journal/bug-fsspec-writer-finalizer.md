@@ -48,3 +48,15 @@ stack shows `PyObject_CallFinalizerFromDealloc` directly above Arrow's `Close`, 
 C++, because a Python callback can swallow a `KeyboardInterrupt`. A `close` below the program's own `__del__` still stores the file. The cost
 is two calls for each collection. Test: `test_text_wrapper_of_a_pyarrow_stream_stores_only_if_the_program_closes_it`, of which 4 cases
 failed before.
+
+**Owners,** from a third connector tester, a model. Tests: `test_fsspec_writer_owners.py`, which failed before these changes.
+
+- fsspec's `ZipFileSystem.close` never closes its file: 2022.11 leaves it open, so nothing was stored, and later versions close it in `__del__`,
+  even after a failed block. We had judged the former as intended; two testers disagreed. The `flush` that ends that `close` now stores the
+  archive, and a member's failed `fsspec.open` block fails it.
+- In a reference cycle, the writer's finalizer ran before that of an owner that closes it, so `close` succeeded and stored nothing. The
+  discard now waits for the end of the collection. At the exit, a holder in its own cycle was never finalized, and one in the extension module
+  ran after `os` was cleared, which leaked the object. A module that is added last to `sys.modules` is cleared first.
+- A failed block went unnoticed below `AsyncExitStack`, and below the text wrapper of `simplecache`.
+- `finally: wrapper.close()` stores the file, as `except: file.close()` does. That is the program's own call, and it returns success, so
+  discarding would lose confirmed data.

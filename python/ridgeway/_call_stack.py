@@ -13,6 +13,7 @@ import itertools
 import sys
 import traceback
 from collections.abc import Iterator
+from contextlib import AsyncExitStack
 from types import CodeType, FrameType
 
 from ridgeway import _native
@@ -61,6 +62,8 @@ def _read_native_symbols() -> list[bytes]:
 
 def _is_failed_block(frame: FrameType) -> bool:
     """True if `frame` is passing an exception to the __exit__ of a context manager."""
+    if frame.f_code is AsyncExitStack.__aexit__.__code__:  # Its caller is at an `await`.
+        return bool(frame.f_locals.get("received_exc"))
     return frame.f_code.co_code[frame.f_lasti] == dis.opmap["WITH_EXCEPT_START"]
 
 
@@ -80,16 +83,33 @@ def list_fsspec_callers() -> list[CodeType]:
     return [frame.f_code for frame in _list_callers_in("fsspec")]
 
 
-def list_wrapper_exits() -> list[BaseException | None]:
+def list_wrapper_exits(*other_packages: str) -> list[BaseException | None]:
     """Returns the exception that each calling __exit__ of a library's file or writer has got."""
-    exits = [frame.f_locals for frame in _list_callers_in(*_WRAPPER_PACKAGES - {"contextlib"})
-             if frame.f_code.co_name == "__exit__"]
+    exits = [frame.f_locals
+             for frame in _list_callers_in(*_WRAPPER_PACKAGES - {"contextlib"}, *other_packages)
+             if frame.f_code.co_name == "__exit__" and _get_package(frame) in _WRAPPER_PACKAGES]
     return [next((value for value in (*variables.values(), *variables.get("args", ()))
                   if isinstance(value, BaseException)), None) for variables in exits]
 
 
-def find_wrapper_exception() -> BaseException | None:
-    return next((error for error in list_wrapper_exits() if error is not None), None)
+def find_wrapper_exception(*other_packages: str) -> BaseException | None:
+    """The call from the wrapper may pass through `other_packages`."""
+    return next((error for error in list_wrapper_exits(*other_packages) if error is not None), None)
+
+
+def find_upload_exception() -> BaseException | None:
+    """Returns the exception of the failed block whose file a caching file system uploads."""
+    callers = _list_callers_in("fsspec")
+    if (callers and callers[-1].f_code.co_name == "close" and (block := callers[-1].f_back)
+            and _is_failed_block(block)):  # The __exit__ of a text wrapper has no frame.
+        return sys.exc_info()[1]
+    return find_wrapper_exception()
+
+
+def is_called_by_zip_file_system(method_name: str) -> bool:
+    return any(frame.f_globals["__name__"] == "fsspec.implementations.zip"
+               and frame.f_code.co_name == method_name
+               for frame in _list_callers_in("fsspec", "zipfile"))
 
 
 def list_call_sites() -> list[tuple[int, int]]:

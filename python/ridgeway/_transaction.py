@@ -4,16 +4,17 @@ from __future__ import annotations
 
 import asyncio
 import errno
+import gc
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine, Generator
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
 import fsspec.transaction
 
 from ridgeway._native import get_fork_count
-from ridgeway._writers import FileWriter
+from ridgeway._writers import FileWriter, TextWriter
 
 
 class _Owner(NamedTuple):
@@ -33,6 +34,20 @@ def _get_current_owner() -> _Owner:
     return _Owner(get_fork_count(), threading.current_thread(), task)
 
 
+def _find_wrapped_file_ids(files: list[FileWriter]) -> set[int]:
+    """The result has the `id` of each open file that is an attribute of an object with `close`."""
+    open_files = [file for file in files if not file.closed]
+    if not open_files:
+        return set()
+    holders = gc.get_referrers(*open_files)
+    holders += gc.get_referrers(*(each for each in holders if isinstance(each, dict)))
+    attributes = gc.get_referents(*(
+        each for each in holders if hasattr(type(each), "close")
+        and not isinstance(each, (TextWriter, Generator, Coroutine))))
+    attributes += gc.get_referents(*(each for each in attributes if isinstance(each, dict)))
+    return set(map(id, attributes))
+
+
 class PendingFiles:
     def __init__(self) -> None:
         self.files: list[tuple[FileWriter, _Owner]] = []
@@ -48,8 +63,10 @@ class PendingFiles:
         self._commits = commits
         files = iter(list(self.files))
         try:
+            wrapped_file_ids = _find_wrapped_file_ids([file for file, _ in self.files if commits])
             for file, owner in files:
-                file.end_transaction(commits, owner == _get_current_owner())
+                file.end_transaction(
+                    commits, owner == _get_current_owner() and id(file) not in wrapped_file_ids)
         finally:
             for file, _ in files:
                 file.end_transaction(commits=False, is_owner=False)

@@ -18,10 +18,12 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ridgeway import Location
 from ridgeway._call_stack import (count_failed_blocks, find_wrapper_exception,
-                                  is_called_by_finalizer, is_called_by_wrapper, list_call_sites,
+                                  is_called_by_finalizer, is_called_by_wrapper,
+                                  is_called_by_zip_file_system, list_call_sites,
                                   list_fsspec_callers, list_wrapper_exits)
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
+from ridgeway._finalizers import call_after_other_finalizers
 from ridgeway._new_object import NewObject
 from ridgeway.object_store import ObjectStore
 
@@ -66,6 +68,8 @@ class FileWriter(io.BufferedIOBase):
         self._error: BaseException | None = None
         self._failed_block_count = count_failed_blocks()
         self._finalizer_call_site: tuple[int, int] | None = None
+        self._writable_call_site: tuple[int, int] | None = None
+        self._is_archive = is_called_by_zip_file_system("__init__")
         callers = list_fsspec_callers()
         self._is_in_open_file = OpenFile.__enter__.__code__ in callers
         self._is_in_block = self._is_in_open_file and OpenFile.open.__code__ not in callers
@@ -89,25 +93,36 @@ class FileWriter(io.BufferedIOBase):
         self._finish() if exception_type is None else self.discard()
 
     def __del__(self) -> None:
+        # In a cycle, the finalizer of an owner that closes this file may run after this one.
+        if self.is_pending():
+            call_after_other_finalizers(self._finalize)
+        else:
+            self._finalize()
+
+    def _finalize(self) -> None:
         is_unfinished = self.is_pending()
         omitted_step = "committed" if self.closed else "closed"
         self.discard()
         if is_unfinished:
-            warnings.warn(f"{self.path!r} was not {omitted_step}, so it was not written",
-                          RuntimeWarning)
+            message = f"{self.path!r} was not {omitted_step}, so it was not written"
+            self._error = OSError(errno.ECANCELED, message)
+            warnings.warn(message, RuntimeWarning)
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """The finalizer of a wrapper of the io module calls this, and then `close`."""
         self._finalizer_call_site = list_call_sites()[0]
 
     def writable(self) -> bool:
+        self._writable_call_site = list_call_sites()[0]
         return True
 
     def seekable(self) -> bool:
-        """A new text wrapper decides on a byte order mark by `tell`, but only if this is True."""
-        caller = sys._getframe().f_back
-        return (caller is not None and caller.f_code.co_name == "__init__"
-                and isinstance(caller.f_locals.get("self"), io.TextIOWrapper))
+        """A new text wrapper decides on a byte order mark by `tell`, but only if this is True.
+
+        Its constructor calls `writable` and this method within one instruction of the program.
+        """
+        writable_call_site, self._writable_call_site = self._writable_call_site, None
+        return writable_call_site == list_call_sites()[0]
 
     def tell(self) -> int:
         return self._offset
@@ -119,7 +134,16 @@ class FileWriter(io.BufferedIOBase):
         with self._discard_on_error():
             self._output.write(data)
         self._offset += len(data)
+        if self._is_archive and sys.exc_info()[1] and find_wrapper_exception("zipfile"):
+            self._error = OSError(errno.ECANCELED, "the block of a member has failed", self.path)
         return len(data)
+
+    def flush(self) -> None:
+        """ZipFileSystem.close ends with this call. It closes its file never, or in a finalizer."""
+        super().flush()
+        if self._is_archive and is_called_by_zip_file_system("close"):
+            self._is_archive = False
+            self._finish()
 
     def copy_from(self, contents: Contents) -> None:
         """In mode "ab", the commit then fails if the file has changed since `contents`."""
@@ -163,7 +187,7 @@ class FileWriter(io.BufferedIOBase):
             self._finish()
 
     def end_transaction(self, commits: bool, is_owner: bool) -> None:
-        """`is_owner` is False for the transaction of another thread or task than the writer's."""
+        """`is_owner` is False if another thread or task, or a wrapper, may have more to write."""
         with self._lock:
             is_in_use = self._is_in_block or (not self.closed
                                               and (self._is_in_open_file or not is_owner))

@@ -1,0 +1,121 @@
+"""An fsspec writer that another object owns: a buffer, an archive, a cache or a program's class."""
+
+import asyncio
+import bz2
+import contextlib
+import gc
+import gzip
+import io
+import os
+import pickle
+import subprocess
+import sys
+import zipfile
+
+import fsspec
+import pytest
+
+from test_fsspec_writers import count_objects, file_system, path
+
+__all__ = ["file_system", "path"]  # Fixtures.
+
+
+@pytest.mark.parametrize("wrap_file, data, decode", [
+    (io.TextIOWrapper, "row", bytes), (io.BufferedWriter, b"row", bytes),
+    (lambda file: gzip.open(file, "wb"), b"row", gzip.decompress),
+    (lambda file: bz2.open(file, "wb"), b"row", bz2.decompress)])
+def test_transaction_leaves_a_wrapped_file_to_its_close(file_system, path, wrap_file, data, decode):
+    with file_system.transaction:
+        file = file_system.open(path, "wb")
+        wrapper = wrap_file(file)
+        wrapper.write(data)
+        unwrapped_file = file_system.open(f"{path}-unwrapped", "wb")
+        unwrapped_file.write(b"all")
+    assert (file_system.cat(path), file_system.cat(f"{path}-unwrapped")) == (b"old", b"all")
+    wrapper.close()
+    file.close()
+    assert decode(file_system.cat(path)) == b"row"
+
+
+def read_member(file_system, path):
+    return zipfile.ZipFile(io.BytesIO(file_system.cat(path))).read("member")
+
+
+def test_close_of_a_zip_file_system_stores_the_archive(file_system, path):
+    archive = fsspec.filesystem("zip", fo=fsspec.core.OpenFile(file_system, path, "wb"), mode="w")
+    archive.pipe_file("member", b"new")
+    assert file_system.cat(path) == b"old"
+    archive.close()
+    assert read_member(file_system, path) == b"new"
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_chained_zip_url_stores_the_archive_unless_its_block_fails(file_system, path):
+    def write_member(fails):
+        with fsspec.open(f"zip://member::ridgeway://{path}", "wb", zip={"mode": "w"},
+                         ridgeway=file_system.storage_options) as file:
+            file.write(b"new")
+            if fails:
+                raise KeyError
+
+    with contextlib.suppress(KeyError):
+        write_member(fails=True)
+    gc.collect()
+    assert file_system.cat(path) == b"old"
+    write_member(fails=False)
+    gc.collect()
+    assert read_member(file_system, path) == b"new"
+
+
+@pytest.mark.parametrize("ending", ["del owner; gc.collect()", "sys.exit()"])
+@pytest.mark.parametrize("finalizer, expected", [("self.file.close()", b"new"), ("pass", b"old")])
+def test_finalizer_of_an_owner_in_a_cycle_can_close_the_file(file_system, path, tmp_path, ending,
+                                                             finalizer, expected):
+    process = subprocess.run([sys.executable, "-c", f"""
+import gc, pickle, sys
+class Owner:
+    def __init__(self, file):
+        self.file, self.cycle = file, self
+    def __del__(self):
+        {finalizer}
+owner = Owner(pickle.load(sys.stdin.buffer).open({path!r}, "w"))
+owner.file.write("new")
+owner.file.flush()
+{ending}
+"""], input=pickle.dumps(file_system), check=True, stderr=subprocess.PIPE,
+                             env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
+    assert file_system.cat(path) == expected, process.stderr
+    assert (b"was not closed" in process.stderr, count_objects(tmp_path)) == (
+        (True, 1) if expected == b"old" else (False, 2))
+
+
+def test_failed_text_block_of_a_cache_keeps_the_file(file_system, path):
+    cache = fsspec.filesystem("simplecache", fs=file_system)
+    with pytest.raises(KeyError), cache.open(path, "w") as file:
+        file.write("partial")
+        raise KeyError
+    del file
+    gc.collect()
+    assert file_system.cat(path) == b"old"
+
+
+def test_failed_asynchronous_exit_stack_keeps_the_file(file_system, path):
+    async def write_and_fail():
+        async with contextlib.AsyncExitStack() as stack:
+            file = stack.enter_context(file_system.open(path, "wb"))
+            stack.enter_context(io.TextIOWrapper(file)).write("partial")
+            stack.callback(file_system.pipe, f"{path}-cleanup", b"cleanup")
+            raise KeyError
+
+    with pytest.raises(KeyError):
+        asyncio.run(write_and_fail())
+    assert (file_system.cat(path), file_system.cat(f"{path}-cleanup")) == (b"old", b"cleanup")
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-8-sig"])
+def test_foreign_text_wrapper_writes_one_byte_order_mark(file_system, path, encoding):
+    for mode in ("wb", "ab"):
+        with io.TextIOWrapper(file_system.open(path, mode), encoding=encoding) as file:
+            file.write("row")
+            assert file.buffer.writable() and not file.buffer.seekable()
+    assert file_system.cat(path) == "rowrow".encode(encoding)
