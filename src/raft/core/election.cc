@@ -179,7 +179,8 @@ void Election::StartVote() {
 void Election::RequestVotes(MessageType type) {
   supporters_ = {state_.self};
   std::string payload;
-  AppendTermBoundaries(state_.ListTermBoundaries(state_.commit_index), payload);
+  AppendTermBoundaries(state_.ListTermBoundaries(state_.commit_index, kRecentTermBoundaryCount),
+                       payload);
   for (const NodeId voter : state_.GetVoters()) {
     if (voter == state_.self) continue;
     SendVoteMessage(voter, {.type = type,

@@ -1,6 +1,8 @@
 #include "raft/core/membership.h"
 
+#include <functional>
 #include <limits>
+#include <set>
 
 namespace ridgeway::raft {
 namespace {
@@ -70,6 +72,25 @@ std::vector<LogPosition> ReadTermBoundaries(ByteReader& reader) {
   std::vector<LogPosition> boundaries(reader.ReadBoundedVarint(kMaxTermBoundaryCount));
   for (LogPosition& position : boundaries) position = ReadPosition(reader);
   return boundaries;
+}
+
+void TrimTermBoundaries(size_t max_count, std::vector<LogPosition>& boundaries) {
+  if (boundaries.size() <= kRecentTermBoundaryCount) return;
+  std::vector<std::pair<uint64_t, size_t>> skips;  // The term difference and the later offset.
+  for (size_t offset = 1; offset <= boundaries.size() - kRecentTermBoundaryCount; ++offset) {
+    const LogPosition last = boundaries[offset - 1];
+    const LogPosition first = boundaries[offset];
+    if (first.index == last.index + 1 && first.term > last.term + 1) {
+      skips.emplace_back(first.term - last.term, offset);
+    }
+  }
+  std::ranges::sort(skips, std::greater());
+  std::set<LogPosition> retained(boundaries.end() - kRecentTermBoundaryCount, boundaries.end());
+  for (const auto& [term_difference, offset] : skips) {
+    if (retained.size() + 2 > max_count) break;
+    retained.insert({boundaries[offset - 1], boundaries[offset]});
+  }
+  boundaries.assign(retained.begin(), retained.end());
 }
 
 std::string EncodeMembership(const Membership& membership) {

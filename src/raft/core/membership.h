@@ -16,14 +16,16 @@
 namespace ridgeway::raft {
 
 inline constexpr size_t kMaxMemberCount = 64;
-inline constexpr size_t kMaxTermBoundaryCount = 64;  // They fit into a datagram.
+inline constexpr size_t kRecentTermBoundaryCount = 64;  // They fit into a datagram.
+inline constexpr size_t kMaxTermBoundaryCount = kRecentTermBoundaryCount + 2048;
 
 // A membership, and a log position at which it is in effect. Empty if none is known.
 struct MembershipRecord {
   LogPosition position;
   Membership membership;
-  // Only in a committed record: the first and the last entries of the latest terms, in order. They
-  // outlive the log, so that another replica can still compare its history with this one.
+  // Only in a committed record: the first and the last entries of terms, in order, as selected by
+  // TrimTermBoundaries. They outlive the log, so that another replica can still compare its history
+  // with this one.
   std::vector<LogPosition> term_boundaries;
 };
 
@@ -75,6 +77,11 @@ std::vector<NodeId> ReadNodes(ByteReader& reader);
 
 void AppendTermBoundaries(const std::vector<LogPosition>& boundaries, std::string& output);
 std::vector<LogPosition> ReadTermBoundaries(ByteReader& reader);
+
+// Keeps the last kRecentTermBoundaryCount positions of `boundaries`. Up to a total of `max_count`,
+// also keeps the earlier pairs between which terms were skipped, largest skip first: a history that
+// continues from a rolled-back disk starts with such a skip.
+void TrimTermBoundaries(size_t max_count, std::vector<LogPosition>& boundaries);
 
 std::string EncodeMembership(const Membership& membership);
 std::optional<Membership> DecodeMembership(std::string_view bytes);

@@ -21,7 +21,7 @@ uint64_t ChooseLastSkippedTerm(uint64_t term, Environment& environment) {
   const auto offset = static_cast<uint64_t>(environment.GetWallTime() / kWallTimePerTerm);
   const uint64_t wall_time_term = GetFirstTerm(GetIncarnation(term)) + offset;
   if (offset < GetFirstTerm(1) / 2 && wall_time_term > term) return wall_time_term;
-  return term + environment.GenerateRandom() % kMaxRandomTermCount;
+  return term + 1 + environment.GenerateRandom() % kMaxRandomTermCount;
 }
 
 }  // namespace

@@ -56,16 +56,14 @@ bool ReplicaState::ConflictsWithAny(const std::vector<LogPosition>& positions) c
                              [this](LogPosition position) { return ConflictsWith(position); });
 }
 
-std::vector<LogPosition> ReplicaState::ListTermBoundaries(LogIndex index) const {
+std::vector<LogPosition> ReplicaState::ListTermBoundaries(LogIndex index, size_t max_count) const {
   std::vector<LogPosition> boundaries = metadata.membership.term_boundaries;
   for (const LogPosition position : log.ListTermBoundaries(index)) {
     if (position > (boundaries.empty() ? LogPosition() : boundaries.back())) {
       boundaries.push_back(position);
     }
   }
-  if (boundaries.size() > kMaxTermBoundaryCount) {
-    boundaries.erase(boundaries.begin(), boundaries.end() - kMaxTermBoundaryCount);
-  }
+  TrimTermBoundaries(max_count, boundaries);
   return boundaries;
 }
 

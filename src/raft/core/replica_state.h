@@ -65,7 +65,8 @@ class ReplicaState {
   bool ConflictsWithAny(const std::vector<LogPosition>& positions) const;
 
   // See MembershipRecord. Requires base index <= `index` <= commit index.
-  std::vector<LogPosition> ListTermBoundaries(LogIndex index) const;
+  std::vector<LogPosition> ListTermBoundaries(LogIndex index,
+                                              size_t max_count = kMaxTermBoundaryCount) const;
 
   bool HasDiverged() const { return metadata.divergence == Divergence::kDiverged; }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "raft/core/membership.h"
 #include "raft/incarnation.h"
 #include "unit/raft/host_fixture.h"
 
@@ -203,6 +204,14 @@ class UnwitnessedRollbackTest : public HostTest {
     RunFor(3s);
   }
 
+  void ChangeLeaderRepeatedly(int change_count) {
+    for (int count = 0; count < change_count; ++count) {
+      ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
+      cluster.FindGroup(cluster.FindLeader(kGroup), kGroup)->TransferLeadership(kNoNode);
+      RunFor(100ms);
+    }
+  }
+
   void ExpectWitnessToKeepItsLog() {
     for (int start_count = 0; start_count < 2; ++start_count) {
       RestartWitness();
@@ -303,18 +312,45 @@ TEST_F(UnwitnessedRollbackTest, WitnessRefusesItsRemovalWhileTheOldDiskIsDown) {
   ExpectWitnessToKeepItsLog();
 }
 
-// A known issue: no node remembers the term in which the histories separated.
-TEST_F(UnwitnessedRollbackTest, KnownIssueWitnessAcceptsItsRemovalAfterManyTerms) {
+TEST_F(UnwitnessedRollbackTest, WitnessRefusesItsRemovalAfterManyTerms) {
   ForkHistory(5, 2000);
   ASSERT_TRUE(cluster.ChangeVoters(kGroup, {2, 3, 4}));
   cluster.GetMachine(2).Kill();
+  ChangeLeaderRepeatedly(40);
+  ExpectWitnessToKeepItsLog();
+}
+
+// Each restart without the witness skips terms too.
+TEST_F(UnwitnessedRollbackTest, WitnessRefusesASnapshotAfterManyTermsAndRestarts) {
+  ForkHistory(5, 2000);
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 3, 4}));
+  cluster.GetMachine(2).Kill();
   for (int count = 0; count < 40; ++count) {
+    for (const NodeId node : {3, 4}) cluster.GetMachine(node).Kill();
+    for (const NodeId node : {3, 4}) StartNode(node);
     ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
-    cluster.FindGroup(cluster.FindLeader(kGroup), kGroup)->TransferLeadership(kNoNode);
-    RunFor(100ms);
   }
-  RestartWitness();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.GetStatus(1, kGroup).has_diverged), "has_diverged");
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 2000));
+  ExpectWitnessToKeepItsLog();
+}
+
+TEST(TermBoundariesTest, LargestSkipOutlastsAnyNumberOfElections) {
+  const std::vector<LogPosition> fork_boundaries{{1, 9}, {1000, 10}};
+  std::vector<LogPosition> boundaries = fork_boundaries;
+  for (size_t count = 0; count < 2 * kMaxTermBoundaryCount; ++count) {
+    const auto [term, index] = boundaries.back();
+    // Every second election follows a failed one.
+    boundaries.insert(boundaries.end(), {{term, index + 1}, {term + 1 + count % 2, index + 2}});
+  }
+  const std::vector recent(boundaries.end() - kRecentTermBoundaryCount, boundaries.end());
+  TrimTermBoundaries(kMaxTermBoundaryCount, boundaries);
+  std::string encoded;
+  AppendTermBoundaries(boundaries, encoded);
+  ByteReader reader(encoded);
+  ASSERT_EQ(ReadTermBoundaries(reader), boundaries);
+  EXPECT_TRUE(std::ranges::includes(boundaries, fork_boundaries));
+  TrimTermBoundaries(kRecentTermBoundaryCount, boundaries);
+  EXPECT_EQ(boundaries, recent);
 }
 
 class FiveVoterRollbackTest : public UnwitnessedRollbackTest {
