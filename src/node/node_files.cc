@@ -52,8 +52,13 @@ Result<std::string> ChooseQuarantinePrefix(FileSystem& file_system,
 
 // A node must start on a full disk, and tries again at its next start.
 Status SaveIdentityUnlessFull(FileSystem& file_system, const pb::NodeIdentity& identity) {
-  const Status status = SaveIdentity(file_system, identity);
-  return status.code() == ErrorCode::kNoSpace ? Status() : status;
+  Status status = SaveIdentity(file_system, identity);
+  if (status.code() != ErrorCode::kNoSpace) return status;
+  status = OverwriteAtomicFile(file_system, kIdentityFileName, kIdentityFormatVersion,
+                               [&](size_t) { return identity.SerializeAsString(); });
+  const bool needs_space =
+      status.code() == ErrorCode::kNoSpace || status.code() == ErrorCode::kNotFound;
+  return needs_space ? Status() : status;
 }
 
 }  // namespace

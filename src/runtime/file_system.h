@@ -34,15 +34,21 @@ class File {
 
   // A hint, before any other call: bypass the page cache, until a write's offset or size is not a
   // multiple of 4,096. It makes a small write with its Sync about 20% cheaper in CPU and 10% faster
-  // (journal/file-io.md). Off by default, because every read then goes to the disk. A new file is
-  // also overwritten in place on btrfs.
+  // (journal/file-io.md). Off by default, because every read then goes to the disk. Implies
+  // DisableCopyOnWrite.
   virtual void PreferDirectIo() {}
+
+  // A hint for an empty file. On btrfs, an overwrite then needs no free space.
+  virtual void DisableCopyOnWrite() {}
 
   // May change the identity, once, so that it changes again if a copy is written over this file.
   virtual void MarkAsOriginal() {}
 
   // True if chown and chmod also remove the mark. MarkAsOriginal then always sets the same one.
   virtual bool IsMarkedByChangeTime() { return false; }
+
+  // Differs from that of an earlier file with the same inode number. Empty if it is unavailable.
+  virtual std::string GetPersistentHandle() { return {}; }
 
   // Extends the file to `size_bytes` with zeros that occupy disk space.
   virtual Status Allocate(uint64_t size_bytes) = 0;

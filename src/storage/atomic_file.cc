@@ -34,6 +34,7 @@ Status WriteCopy(FileSystem& file_system, const std::string& name, uint32_t form
   auto file =
       file_system.Open(name + kTemporaryFileSuffix, FileSystem::OpenMode::kCreateOrTruncate);
   if (!file.ok()) return file.status();
+  (*file)->DisableCopyOnWrite();  // For OverwriteAtomicFile.
   RIDGEWAY_RETURN_IF_ERROR((*file)->Write(0, EncodeCopy(format_version, contents)));
   return PublishFile(file_system, **file, name);
 }
@@ -95,7 +96,8 @@ Status OverwriteAtomicFile(FileSystem& file_system, const std::string& name,
                            uint32_t format_version,
                            absl::FunctionRef<std::string(size_t max_bytes)> make_contents) {
   std::array names = {name + kSecondCopySuffix, name};
-  if (!ReadCopy(file_system, name, format_version).ok()) std::swap(names[0], names[1]);
+  const Result<std::string> primary = ReadCopy(file_system, name, format_version);
+  if (!primary.ok() && primary.code() != ErrorCode::kVersionMismatch) std::swap(names[0], names[1]);
   std::vector<std::unique_ptr<File>> files;
   uint64_t max_bytes = UINT64_MAX;
   for (const std::string& copy_name : names) {

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::string_view kPrefix = "position-";
 constexpr size_t kDigitCount = 16;
+constexpr uint64_t kUnknownIdentity = 0;
 
 struct NameFields {
   uint64_t position = 0;
@@ -39,18 +40,21 @@ std::optional<NameFields> ParseName(const std::string& name) {
 
 Result<PositionFile::Evidence> PositionFile::CheckLog(uint64_t position) {
   RIDGEWAY_ASSIGN_OR_RETURN(names, file_system_.ListFiles());
-  bool has_later_position = false;
-  bool is_original = false;
+  bool is_copy = false;
+  Evidence evidence = Evidence::kNone;
   for (const std::string& name : names) {
     const std::optional<NameFields> fields = ParseName(name);
     if (!fields) continue;
     previous_names_.push_back(name);
-    has_later_position |= fields->position > position;
+    is_copy |= fields->position > position;
     const Result<uint64_t> hash = HashIdentity(name, FileSystem::OpenMode::kExisting);
-    is_original = previous_names_.size() == 1 && hash.ok() && *hash == fields->identity_hash;
+    if (!hash.ok() || *hash == kUnknownIdentity || fields->identity_hash == kUnknownIdentity)
+      continue;
+    is_copy |= *hash != fields->identity_hash;
+    evidence = Evidence::kOriginal;
   }
-  if (has_later_position) return Evidence::kCopy;
-  return is_original ? Evidence::kOriginal : Evidence::kNone;
+  if (is_copy) return Evidence::kCopy;
+  return previous_names_.size() == 1 ? evidence : Evidence::kNone;
 }
 
 void PositionFile::Create(uint64_t position) {
@@ -80,7 +84,12 @@ Result<uint64_t> PositionFile::HashIdentity(const std::string& name, FileSystem:
   RIDGEWAY_ASSIGN_OR_RETURN(file, file_system_.Open(name, mode));
   file->MarkAsOriginal();  // Takes the change time out of the identity.
   RIDGEWAY_ASSIGN_OR_RETURN(identity, file->GetIdentity());
-  return XXH64(&identity.inode, sizeof(identity.inode), identity.birth_time_ns);
+  if (identity.birth_time_ns != 0) {
+    return XXH64(&identity.inode, sizeof(identity.inode), identity.birth_time_ns);
+  }
+  // The inode number alone is no evidence: a restore that deletes the file may get it again.
+  const std::string handle = file->GetPersistentHandle();
+  return handle.empty() ? kUnknownIdentity : XXH64(handle.data(), handle.size(), identity.inode);
 }
 
 }  // namespace ridgeway::wal

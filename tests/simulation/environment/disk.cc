@@ -38,6 +38,9 @@ class Disk::OpenFile final : public File {
   }
 
   Status Write(uint64_t offset, std::string_view data) override {
+    if (disk_.conditions_.copies_on_write && !disk_.in_place_inodes_.contains(inode_number_)) {
+      RIDGEWAY_RETURN_IF_ERROR(CheckSpace(*GetSize() + data.size()));
+    }
     RIDGEWAY_RETURN_IF_ERROR(CheckSpace(offset + data.size()));
     disk_.CountMutation();
     GetInode().Write(offset, data);
@@ -70,7 +73,18 @@ class Disk::OpenFile final : public File {
 
   Result<uint64_t> GetSize() override { return GetInode().GetContents().size(); }
   Result<FileIdentity> GetIdentity() override {
-    return FileIdentity{inode_number_, disk_.unmarked_inodes_.contains(inode_number_) ? 2 : 1};
+    const int64_t mark = disk_.unmarked_inodes_.contains(inode_number_) ? 1 : 0;
+    return disk_.conditions_.has_birth_times ? FileIdentity{inode_number_, 1 + mark}
+                                             : FileIdentity{1, mark};
+  }
+  std::string GetPersistentHandle() override {
+    return disk_.conditions_.has_persistent_handles ? std::to_string(inode_number_) : "";
+  }
+  void DisableCopyOnWrite() override {
+    if (disk_.conditions_.copies_on_write && disk_.conditions_.can_disable_copy_on_write &&
+        GetInode().GetContents().empty()) {
+      disk_.in_place_inodes_.insert(inode_number_);
+    }
   }
   void MarkAsOriginal() override { disk_.unmarked_inodes_.erase(inode_number_); }
   bool IsMarkedByChangeTime() override { return disk_.conditions_.marks_by_change_time; }

@@ -24,6 +24,10 @@ struct DiskConditions {
   // As on btrfs: Truncate keeps the whole range of an Allocate call if it keeps a part of it.
   bool frees_only_whole_extents = false;
   bool marks_by_change_time = false;  // See File::IsMarkedByChangeTime.
+  bool has_birth_times = true;  // If false, all files also report one inode number, as after reuse.
+  bool has_persistent_handles = true;
+  bool copies_on_write = false;  // An overwrite needs free space.
+  bool can_disable_copy_on_write = true;
   bool has_free_inodes = true;
   bool is_device_locked = false;           // By another node. See FileSystem::TryLockDevice.
   std::set<std::string> unreadable_names;  // Opening one of these files is io_error.
@@ -97,6 +101,7 @@ class Disk final : public FileSystem {
   DiskImage image_;
   std::map<uint64_t, int> open_counts_;  // By inode number.
   std::set<uint64_t> unmarked_inodes_;
+  std::set<uint64_t> in_place_inodes_;  // See File::DisableCopyOnWrite.
   std::optional<uint64_t> mutations_until_crash_;
   std::optional<DiskImage> crash_image_;
 };

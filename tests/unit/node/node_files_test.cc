@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -101,6 +102,49 @@ TEST(IdentityFileTest, EarlierFormatOpensAndIsThenRefusedByItsRelease) {
     EXPECT_EQ(ReadAtomicFile(disk, "identity", version).code(), ErrorCode::kVersionMismatch);
     EXPECT_EQ(LoadIdentity(disk)->node(), 7);
   }
+}
+
+TEST(IdentityFileTest, EarlierFormatIsReplacedOnAFullDiskDespiteAPowerLoss) {
+  constexpr uint32_t kEarlierVersion = kOldestFeatureVersion - 1;
+  for (uint64_t crash_point = 0; crash_point <= 8; ++crash_point) {
+    simulation::Random random(crash_point);
+    simulation::Disk disk(random);
+    pb::NodeIdentity identity;
+    identity.set_node(7);
+    ASSERT_TRUE(
+        WriteAtomicFile(disk, "identity", kEarlierVersion, identity.SerializeAsString()).ok());
+    disk.GetConditions().capacity_bytes = disk.GetUsedBytes();
+    disk.SetCrashPoint(crash_point);
+    ASSERT_TRUE(LoadIdentity(disk).ok());
+    disk.LosePower();
+    EXPECT_EQ(LoadIdentity(disk)->node(), 7);
+    EXPECT_EQ(ReadAtomicFile(disk, "identity", kEarlierVersion).code(),
+              ErrorCode::kVersionMismatch);
+  }
+}
+
+ErrorCode SaveRevocationOnFullCopyOnWriteDisk(bool can_disable_copy_on_write) {
+  simulation::Random random(1);
+  simulation::Disk disk(random);
+  disk.GetConditions().copies_on_write = true;
+  disk.GetConditions().can_disable_copy_on_write = can_disable_copy_on_write;
+  pb::MapDelta snapshot;
+  EXPECT_TRUE(SaveClusterMap(disk, snapshot).ok());
+  disk.GetConditions().capacity_bytes = disk.GetUsedBytes();
+  snapshot.add_changes()->mutable_settings()->add_revoked_serials(1);
+  const Status status = SaveClusterMap(disk, snapshot);
+  EXPECT_EQ(LoadClusterMap(disk)->settings().revoked_serials_size(), status.ok() ? 1 : 0);
+  return status.code();
+}
+
+TEST(ClusterMapFileTest, RevocationIsStoredOnAFullDiskThatCanDisableCopyOnWrite) {
+  EXPECT_EQ(SaveRevocationOnFullCopyOnWriteDisk(true), ErrorCode::kOk);
+}
+
+// A known issue: a full ZFS accepts no write.
+TEST(ClusterMapFileTest, KnownIssueFullDiskThatAlwaysCopiesOnWriteRefusesARevocation) {
+  const ErrorCode code = SaveRevocationOnFullCopyOnWriteDisk(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
 }
 
 TEST(ClusterMapFileTest, RevocationsAreStoredOnAFullDiskDespitePowerLosses) {

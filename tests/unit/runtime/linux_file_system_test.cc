@@ -55,6 +55,16 @@ TEST_F(LinuxFileSystemTest, IdentityOfAMarkedFileChangesWhenACopyOverwritesIt) {
   EXPECT_NE(*file->GetIdentity(), identity);
 }
 
+TEST_F(LinuxFileSystemTest, PersistentHandleSurvivesARenameButNotARecreation) {
+  const auto files = *OpenLinuxFileSystem(directory);
+  const std::string handle = (*files->Open("a", kCreateOrTruncate))->GetPersistentHandle();
+  if (handle.empty()) GTEST_SKIP() << "name_to_handle_at is unavailable in " << directory;
+  ASSERT_TRUE(files->Rename("a", "b").ok());
+  EXPECT_EQ((*files->Open("b", FileSystem::OpenMode::kExisting))->GetPersistentHandle(), handle);
+  ASSERT_TRUE(files->Remove("b").ok());
+  EXPECT_NE((*files->Open("b", kCreateOrTruncate))->GetPersistentHandle(), handle);
+}
+
 TEST(OriginalMarkTest, OnTmpfsOnlyATruncationChangesTheMark) {
   const Descriptor file(memfd_create("log", MFD_CLOEXEC));
   ASSERT_EQ(write(file.get(), "a", 1), 1);

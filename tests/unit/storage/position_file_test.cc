@@ -34,6 +34,29 @@ class PositionFileTest : public testing::Test, public LogHarness {
     }
     disk.UpdateChangeTimes();
   }
+
+  void RestartWithoutBirthTimes(bool has_handles) {
+    disk.GetConditions().has_birth_times = false;
+    disk.GetConditions().has_persistent_handles = has_handles;
+    ASSERT_TRUE(Restart().ok());
+    CommitEntries(has_handles ? 2 : 3, 1, 1);  // Adopts the new identity.
+    ASSERT_TRUE(Restart().ok());
+    ASSERT_TRUE(recovered.has_same_files);
+  }
+
+  // Like `rsync --recursive --inplace --delete`.
+  void RestoreInPlaceAfterCommit() {
+    const Contents backup = CopyFiles();
+    CommitEntries(1, 4, 4);
+    machine.Kill();
+    for (const auto& [name, bytes] : CopyFiles()) {
+      ASSERT_TRUE(backup.contains(name) || disk.Remove(name).ok());
+    }
+    for (const auto& [name, bytes] : backup) {
+      ASSERT_TRUE(
+          (*disk.Open(name, FileSystem::OpenMode::kCreateOrTruncate))->Write(0, bytes).ok());
+    }
+  }
 };
 
 TEST_F(PositionFileTest, ChownAfterACrashIsNoCopy) {
@@ -55,6 +78,30 @@ TEST_F(PositionFileTest, RestoreThatLosesOneCommitIsACopyUntilTheNextCommit) {
     ASSERT_TRUE(Restart().ok());
     EXPECT_FALSE(recovered.has_same_files);
   }
+}
+
+TEST_F(PositionFileTest, RestoreThatReusesTheInodeNumberIsACopy) {
+  for (const bool has_handles : {true, false}) {
+    RestartWithoutBirthTimes(has_handles);
+    RestoreInPlaceAfterCommit();
+    disk.UpdateChangeTimes();
+    ASSERT_TRUE(Restart().ok());
+    EXPECT_FALSE(recovered.has_same_files) << has_handles;
+  }
+}
+
+TEST_F(PositionFileTest, RestoreThatSetsNoTimesIsACopy) {
+  RestoreInPlaceAfterCommit();
+  ASSERT_TRUE(Restart().ok());
+  EXPECT_FALSE(recovered.has_same_files);
+}
+
+TEST_F(PositionFileTest, ChownWithoutBirthTimesIsNoCopy) {
+  RestartWithoutBirthTimes(/*has_handles=*/true);
+  machine.Kill();
+  disk.UpdateChangeTimes();
+  ASSERT_TRUE(Restart().ok());
+  EXPECT_TRUE(recovered.has_same_files);
 }
 
 TEST_F(PositionFileTest, RestoreThatDeletesNewerFilesIsACopy) {

@@ -10,6 +10,7 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <filesystem>
 
@@ -119,6 +120,26 @@ class LinuxFile final : public File {
                  fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0;
   }
 
+  // The flag takes effect only on an empty file, and file systems other than btrfs refuse it.
+  void DisableCopyOnWrite() override {
+    const Result<uint64_t> size_bytes = GetSize();
+    if (!size_bytes.ok() || *size_bytes != 0) return;
+    int flags = 0;
+    if (ioctl(descriptor_.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
+    flags |= FS_NOCOW_FL;
+    ioctl(descriptor_.get(), FS_IOC_SETFLAGS, &flags);
+  }
+
+  // The handle contains the inode's generation number, on NFS within the server's handle.
+  std::string GetPersistentHandle() override {
+    alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> buffer{};
+    auto* handle = reinterpret_cast<file_handle*>(buffer.data());
+    handle->handle_bytes = MAX_HANDLE_SZ;
+    int mount_id = 0;
+    if (name_to_handle_at(descriptor_.get(), "", handle, &mount_id, AT_EMPTY_PATH) != 0) return {};
+    return {buffer.data() + sizeof(file_handle), handle->handle_bytes};
+  }
+
   void MarkAsOriginal() override { SetOriginalMark(descriptor_.get()); }
   bool IsMarkedByChangeTime() override { return UsesChangeTimeAsMark(descriptor_.get()); }
 
@@ -158,17 +179,6 @@ class LinuxFile final : public File {
  private:
   Status CheckResult(int result, std::string_view action) const {
     return result == 0 ? Status() : MakeSystemError(action, path_);
-  }
-
-  // On btrfs, an overwrite then needs no free space. The flag takes effect only on an empty file,
-  // and other file systems refuse it.
-  void DisableCopyOnWrite() {
-    const Result<uint64_t> size_bytes = GetSize();
-    if (!size_bytes.ok() || *size_bytes != 0) return;
-    int flags = 0;
-    if (ioctl(descriptor_.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
-    flags |= FS_NOCOW_FL;
-    ioctl(descriptor_.get(), FS_IOC_SETFLAGS, &flags);
   }
 
   Result<std::string> ReadDirect(uint64_t offset, size_t byte_count) {
