@@ -174,7 +174,7 @@ void ControllerLeader::RunPeriodicWork() {
   AnswerDeferredRevocations();
   tracker_.RaiseFeatureVersion();
   StoreIssueTime();
-  key_rotator_.Advance(state_.map().settings());
+  key_rotator_.Advance(state_.map().settings(), HasLogSpace(editor_.map()));
   ScheduleReconciliation();
   periodic_timer_.Start(GetReportInterval(editor_.map().nodes().size()),
                         [this] { RunPeriodicWork(); });
@@ -292,7 +292,7 @@ void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, Reply
 
 ControllerLeader::ReplyCallback ControllerLeader::DelayUntilKeysAreReplaced(ReplyCallback respond) {
   return [this, respond = std::move(respond)](const pb::ControllerReply& reply) mutable {
-    key_rotator_.Advance(state_.map().settings());
+    key_rotator_.Advance(state_.map().settings(), HasLogSpace(editor_.map()));
     editor_.WaitForCommit([reply, respond = std::move(respond)]() mutable { respond(reply); });
   };
 }

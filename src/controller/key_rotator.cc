@@ -81,7 +81,7 @@ void KeyRotator::ReplaceExposedKeys(const pb::ClusterSettings& committed) {
   PutNewKey(std::move(settings), /*retire_previous=*/true, "a node's credentials were revoked");
 }
 
-void KeyRotator::Advance(const pb::ClusterSettings& committed) {
+void KeyRotator::Advance(const pb::ClusterSettings& committed, bool has_log_space) {
   const pb::ClusterSettings& current = editor_.map().settings();
   if (current.are_ticket_keys_exposed()) return ReplaceExposedKeys(committed);
   const pb::TicketKey& newest = *current.ticket_keys().rbegin();
@@ -99,7 +99,7 @@ void KeyRotator::Advance(const pb::ClusterSettings& committed) {
     pb::ClusterSettings settings = current;
     settings.mutable_ticket_keys()->DeleteSubrange(0, count);
     editor_.PutSettings(std::move(settings));
-  } else if (age > kRotationInterval || age < -kMaxCreationLead) {
+  } else if (has_log_space && (age > kRotationInterval || age < -kMaxCreationLead)) {
     AddKey(/*retire_previous=*/false, "daily rotation");
   }
 }

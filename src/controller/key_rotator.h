@@ -21,8 +21,9 @@ class KeyRotator {
   Status CheckKeyLimit() const;
 
   // Called periodically. Activates, retires or adds a key, if that is due. `committed` are the
-  // settings without the editor's pending changes.
-  void Advance(const pb::ClusterSettings& committed);
+  // settings without the editor's pending changes. Unless `has_log_space`, the daily rotation
+  // waits, because it would use up the space that is kept for elections.
+  void Advance(const pb::ClusterSettings& committed, bool has_log_space);
 
  private:
   void PutNewKey(pb::ClusterSettings settings, bool retire_previous, std::string_view reason);

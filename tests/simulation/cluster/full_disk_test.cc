@@ -165,7 +165,7 @@ TEST_P(FullDiskTest, KnownIssueFirstCreateOfAClientWithRoutesTimesOut) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FullDiskTest, GetTestSeeds());
 
-// Known issues: restarts and the controller's entries consume the reserve for elections.
+// A known issue: restarts consume the reserve for elections.
 class KnownReserveIssueTest : public FullDiskTest {
  protected:
   static constexpr int kMaxStepCount = 600;
@@ -206,14 +206,14 @@ TEST_P(KnownReserveIssueTest, RestartsExhaustTheReserve) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
 }
 
-TEST_P(KnownReserveIssueTest, KeyRotationsExhaustTheReserve) {
+TEST_P(KnownReserveIssueTest, KeyRotationsLeaveTheReserve) {
   for (int count = 0; count < kMaxStepCount; ++count) {
     SetFreeBytes(0, 0);
     cluster_->GetMachine(0).JumpWallClock(25h);  // Exceeds the rotation interval.
     simulator_.RunFor(2s);
   }
   const ErrorCode code = RestartAndLookUp();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
+  EXPECT_EQ(code, ErrorCode::kOk);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownReserveIssueTest, GetTestSeeds());
