@@ -24,7 +24,8 @@ struct CheckResult {
 };
 
 Result<CheckResult> TryAuditNewCut(Session& session) {
-  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
+  RIDGEWAY_ASSIGN_OR_RETURN(cut,
+                            ClusterCut::Begin(session, nullptr, ClusterCut::AwaitedReplicas::kAll));
   std::vector<std::vector<ReplicaAudit>> audits(cut->shards().size());
   for (ClusterCut::Shard& shard : cut->shards()) {
     for (ClusterCut::Replica& replica : shard.replicas) {

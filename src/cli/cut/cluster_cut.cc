@@ -22,6 +22,8 @@ constexpr size_t kMaxSilentAttemptCount = 5;
 constexpr Duration kKeepAliveInterval = 1s;
 // A replica holds few cuts, and replaces those of killed commands after three missed keep-alives.
 constexpr int kMaxPinCount = 6;
+// Runs from the reply of a shard's majority. A replica that is cut off from its leader gets no cut.
+constexpr Duration kMinorityTimeout = 1s;
 constexpr Duration kReleaseTimeout = 1s;
 constexpr Duration kComparisonTimeout = 3s;
 // An audit may take minutes. It is the keep-alive requests that detect a failed replica.
@@ -104,9 +106,10 @@ Result<PinnedCut> PinCut(Session& session, const ClusterCut::ShardFilter& is_sel
 }  // namespace
 
 Result<std::unique_ptr<ClusterCut>> ClusterCut::Begin(Session& session,
-                                                      const ShardFilter& is_selected) {
+                                                      const ShardFilter& is_selected,
+                                                      AwaitedReplicas awaited) {
   for (int attempt_count = 1;; ++attempt_count) {
-    RIDGEWAY_ASSIGN_OR_RETURN(cut, PinAndDescribe(session, is_selected));
+    RIDGEWAY_ASSIGN_OR_RETURN(cut, PinAndDescribe(session, is_selected, awaited));
     if (!cut->IsMissingOnAnyReplica() || attempt_count == kMaxPinCount) {
       RIDGEWAY_RETURN_IF_ERROR(cut->CheckShardsAreReadable());
       return std::move(cut);
@@ -124,7 +127,8 @@ bool ClusterCut::IsMissingOnAnyReplica() const {
 }
 
 Result<std::unique_ptr<ClusterCut>> ClusterCut::PinAndDescribe(Session& session,
-                                                               const ShardFilter& is_selected) {
+                                                               const ShardFilter& is_selected,
+                                                               AwaitedReplicas awaited) {
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   RIDGEWAY_ASSIGN_OR_RETURN(context, ClientContext::Create());
   RIDGEWAY_ASSIGN_OR_RETURN(pinned, PinCut(session, is_selected));
@@ -137,7 +141,7 @@ Result<std::unique_ptr<ClusterCut>> ClusterCut::PinAndDescribe(Session& session,
       cut->shards_.push_back({.id = shard.id(), .is_skipped = true});
     }
   }
-  cut->DescribeShards();
+  cut->DescribeShards(awaited);
   return cut;
 }
 
@@ -176,7 +180,7 @@ Status ClusterCut::Connect(const pb::StatusReply& status, NodeId node_id, Client
   return Status();
 }
 
-void ClusterCut::DescribeShards() {
+void ClusterCut::DescribeShards(AwaitedReplicas awaited) {
   pb::CutRequest request;
   request.set_describe(true);
   for (Shard& shard : shards_) {
@@ -189,10 +193,25 @@ void ClusterCut::DescribeShards() {
         shard.has_quotas = reply->has_quotas();
         shard.log_index = reply->log_index();
         ScheduleKeepAlive(replica);
+        replica.has_described_cut = true;
+        if (awaited == AwaitedReplicas::kMajority &&
+            std::ranges::count_if(shard.replicas, &Replica::has_described_cut) ==
+                std::ssize(shard.replicas) / 2 + 1) {
+          StartMinorityTimeout(shard);
+        }
       });
     }
   }
   WaitForReplies();
+}
+
+void ClusterCut::StartMinorityTimeout(Shard& shard) {
+  context_->StartTimer(kMinorityTimeout, [this, &shard] {
+    for (Replica& replica : shard.replicas) {
+      if (replica.has_described_cut || !replica.failure.ok()) continue;
+      FailReplica(replica, Status(ErrorCode::kUnavailable, "it did not report the cut in time"));
+    }
+  });
 }
 
 void ClusterCut::DetectDivergedReplicas() {

@@ -26,6 +26,7 @@ class ClusterCut {
     NodeId node = 0;
     uint64_t cut_id = 0;
     Status failure;  // Set once the replica is unreachable or does not hold the cut.
+    bool has_described_cut = false;
   };
 
   struct Shard {
@@ -43,10 +44,14 @@ class ClusterCut {
 
   using ShardFilter = std::function<bool(const pb::GroupStatus&)>;
 
+  // The replicas of each shard for which Begin waits up to the client's timeout.
+  enum class AwaitedReplicas : uint8_t { kMajority, kAll };
+
   // Fails with unavailable unless every shard serves, and has a replica that holds the cut. With
   // `is_selected`, it skips the other shards, and also accepts a selected one that is offline.
-  static Result<std::unique_ptr<ClusterCut>> Begin(Session& session,
-                                                   const ShardFilter& is_selected = nullptr);
+  static Result<std::unique_ptr<ClusterCut>> Begin(
+      Session& session, const ShardFilter& is_selected = nullptr,
+      AwaitedReplicas awaited = AwaitedReplicas::kMajority);
 
   // Releases the cut on the replicas.
   ~ClusterCut();
@@ -85,12 +90,14 @@ class ClusterCut {
       : context_(std::move(context)), timeout_(timeout) {}
 
   static Result<std::unique_ptr<ClusterCut>> PinAndDescribe(Session& session,
-                                                            const ShardFilter& is_selected);
+                                                            const ShardFilter& is_selected,
+                                                            AwaitedReplicas awaited);
 
   void AddShard(const pb::StatusReply& status, const pb::GroupStatus& group, uint64_t cut_id,
                 const ClientConfig& config);
   Status Connect(const pb::StatusReply& status, NodeId node_id, ClientConfig config);
-  void DescribeShards();
+  void DescribeShards(AwaitedReplicas awaited);
+  void StartMinorityTimeout(Shard& shard);
   bool IsMissingOnAnyReplica() const;
   Status CheckShardsAreReadable() const;
   void RequestAuditPart(Replica& replica, std::string received, AuditCallback done);

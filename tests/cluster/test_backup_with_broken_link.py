@@ -2,9 +2,6 @@
 
 import time
 
-import pytest
-
-from expected_failure import convert_setup_assertions
 from local_cluster import wait_until
 from node_processes import run_nodes
 from test_faulty_node import set_node_credentials
@@ -49,15 +46,10 @@ def measure_backup_duration(cluster, config_path):
     return wait_until(try_backup, "a backup succeeds")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a backup waits for every replica whose node is up")
 def test_backup_does_not_wait_for_a_replica_without_its_leader(create_cluster, tmp_path):
-    with convert_setup_assertions():
-        cluster = create_cluster()
-        config_path = issue_incompatible_credentials(cluster, tmp_path)
-        with run_nodes(cluster, 2, 3):
-            # A single backup can be fast if it runs before node 3 is up.
-            has_waited = any(measure_backup_duration(cluster, config_path) >= TIMEOUT_S
-                             for _ in range(20))
-
-    assert not has_waited
+    cluster = create_cluster()
+    config_path = issue_incompatible_credentials(cluster, tmp_path)
+    with run_nodes(cluster, 2, 3):
+        # A single backup can be fast if it runs before node 3 is up.
+        for _ in range(20):
+            assert measure_backup_duration(cluster, config_path) < TIMEOUT_S
