@@ -9,8 +9,6 @@ query took a silent node for a missing leader.
 **Fix.** A node whose fetch brings no progress also asks a random node, for 30 s. A relayed call that falls back to the direct path can use a proxy. A status query asks a silent node through two others.
 Taking the controller's last report instead was rejected, since `status` would then show a killed leader as serving.
 
-**Not fixed.** A follower that is cut off from its leader cannot apply a cut, and a backup waits its `--timeout` for that replica.
-
 **Test.** `BrokenLinkTest`. **Cost.** `status` takes 100 ms longer while a killed node is still recorded as up.
 
 **Expected failure.** `test_backup_does_not_wait_for_a_replica_without_its_leader` breaks one link with incompatible authority keys. With

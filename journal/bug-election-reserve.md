@@ -8,16 +8,16 @@
 | --- | --- |
 | Cuts, other administrative commands, prepares, quota changes, acknowledgements of garbage | Fail with `no_space` |
 | The watermark (every 15 s while there is trash), and steps that reclaim entries | Wait |
-| The controller's issue time (every two minutes) | Waits |
+| The controller's issue time (every two minutes), and its daily key rotation | Wait |
 | Writes of another shard, whose majority has space | Its leader sends the full replica no entries, and a full leader hands over |
 | The evidence that a witness saves about its peers' disks, once a second. Only the test showed this one | Every 10 minutes, and at a stop |
 
-Still logged: whatever ends a transaction, repairs, garbage settings and timestamps, and the controller's other changes, such as key rotations. They protect data or are rare, but can use up the reserve over days.
+Still logged: whatever ends a transaction, repairs, garbage settings and timestamps, and the controller's other changes, such as revocations. They protect data or are rare, but can use up the reserve over days.
 
 **Tests.** `FullDiskTest.*LeaveTheReserveForElections`.
 
-**Cost.** No backup or `admin check` while a shard's majority is at level 3. A budget of some cuts was rejected: each new leader would start with a new one. A full witness that crashes can forget 10 minutes of evidence.
+**Cost.** No backup or `admin check` while a shard's majority is at level 3. A budget of some cuts was rejected: each new leader would start with a new one. A full witness that crashes can forget 10 minutes of evidence. The ticket key ages beyond a day.
 
-**Expected failures.** `KnownReserveIssueTest` runs one node at level 3 with the production reserve. Its shard stopped serving after 136 restarts, or
-about 250 key rotations (one seed each). The estimate of 250 restarts was too high: with its elections, a restart takes four to eight blocks. The
+**Expected failures.** `KnownReserveIssueTest` runs one node at level 3 with the production reserve. Its shard stopped serving after 136 restarts (one seed), and
+after about 250 key rotations before those waited (`KeyRotationsLeaveTheReserve`). The estimate of 250 restarts was too high: with its elections, a restart takes four to eight blocks. The
 node serves again after a restart with free space.

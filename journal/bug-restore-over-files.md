@@ -17,7 +17,9 @@ the mark.
 
 On ZFS and NFS, no attribute of a file tells `chown` from `cp -a`. But a restore cannot undo a rename: it leaves the newer name, or deletes it and creates a new file. So there the log renames an empty file after each
 commit, and the name has the position and that file's own identity. This also detects `cp` without `-a`. A marker that is written at a clean stop was rejected, since containers run `chown` after a crash too.
-What it misses: `rsync --inplace --delete` where files have no birth time and the inode number is reused, and a backup from the last 100 ms of commits before a power loss.
+`rsync --inplace --delete` still passed in two ways, both shown on the simulated disk only. Without birth times, the new file could get the old inode number; the name now covers the file handle, which has the inode's generation. And
+a new file counted as no evidence, so a restore that set no times passed; it now shows a copy.
+What it misses: a restore that deletes newer files and sets no times, where files have neither birth times nor handles (there `chown` counts as a copy); and a backup from the last 100 ms of commits before a power loss.
 
 **Tests.** `OriginalMarkTest`, `PositionFileTest`, `tests/cluster/test_old_disks.py` and `LinuxFileSystemTest.IdentityOfAMarkedFileChangesWhenACopyOverwritesIt`.
 

@@ -9,6 +9,9 @@
 **Fix.** The map's two copies are padded by 4 KiB. After `no_space` they are overwritten in place, one at a time, and a damaged one first. A spare
 file was rejected: the program that fills the disk would take each block that a rename frees.
 
-**Limit.** A map that grows by more than the padding, or a copy-on-write file system, still makes `revoke` fail.
+On btrfs an overwrite needs space too, so the files are created without copy-on-write, like the log's segments. That is tested on the simulated disk only.
+
+**Limit.** A map that grows by more than the padding still makes `revoke` fail. So does a full ZFS, or btrfs after a snapshot
+(`KnownIssueFullDiskThatAlwaysCopiesOnWriteRefusesARevocation`). There each write needs a free block, and a program cannot keep one for itself.
 
 **Test.** `ClusterMapFileTest.RevocationsAreStoredOnAFullDiskDespitePowerLosses`. **Cost.** 8 KiB in each write of the map.

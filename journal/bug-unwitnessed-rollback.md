@@ -31,7 +31,11 @@ Two gaps had only been reasoned about, and simulator tests then reproduced both.
 leader kept its term with the rolled-back node, so a witness with a later term and a compacted log could not be told from an ordinary newer replica. In both, compaction had removed the entries to compare. A replica now keeps the
 first and last position of its latest 32 terms with its committed membership, and sends them with snapshots, removals, requests for votes and recovery replies.
 
-**Still open.** The loss itself. After 32 further terms, only the notice protects the witness.
+After 32 further terms, the boundary at which the histories separated was dropped, and the witness accepted its removal. That boundary is a skip of terms, so replicas now also keep their 1,024 largest skips
+(`WitnessRefuses*AfterManyTerms*`, `TermBoundariesTest`). Each costs about 20 bytes in snapshots, group metadata, removals and recovery replies. Treating a replica that cannot compare as diverged was rejected:
+it would freeze every node that had merely been down for 32 elections.
+
+**Still open.** The loss itself. With five voters, a paused leader that keeps its term leaves no skip, so after 32 further terms only the notice protects the witness.
 
 **Tests.** `FiveVoterRollbackTest`, `UnwitnessedRollbackTest`, whose `KnownIssue` cases are the expected failures, and `tests/cluster/test_old_disks.py`.
 
