@@ -39,6 +39,9 @@ GarbageQueue::GarbageQueue(const pb::GarbageQueueState& state)
       tail_(ToLocations(state.tail())),
       freed_blocks_(state.freed_blocks().begin(), state.freed_blocks().end()) {
   absl::c_copy(ToLocations(state.freed_locations()), std::back_inserter(freed_locations_));
+  if (state.has_unrecorded_release_time_us()) {
+    unrecorded_release_time_us_ = state.unrecorded_release_time_us();
+  }
 }
 
 bool GarbageQueue::IsRecordKey(const EntryKey& key) {
@@ -53,6 +56,9 @@ pb::GarbageQueueState GarbageQueue::SaveState() const {
     AppendLocations({&location, 1}, *state.mutable_freed_locations());
   }
   state.mutable_freed_blocks()->Add(freed_blocks_.begin(), freed_blocks_.end());
+  if (unrecorded_release_time_us_) {
+    state.set_unrecorded_release_time_us(*unrecorded_release_time_us_);
+  }
   return state;
 }
 
@@ -180,9 +186,24 @@ void GarbageQueue::RecordFreedLocations(uint64_t first, uint64_t end, int64_t re
   freed_blocks_.erase(freed_blocks_.begin(), oldest);
 }
 
+void GarbageQueue::DateUnrecordedLocations(int64_t now_us) {
+  unrecorded_release_time_us_ = GetUnrecordedReleaseTimeUs(now_us);
+}
+
+int64_t GarbageQueue::GetUnrecordedReleaseTimeUs(int64_t default_time_us) const {
+  const uint64_t max_acknowledged_count =
+      std::min(header_.deliverable_end(), header_.next_sequence() - header_.location_count());
+  // The oldest block of a full list dates all earlier locations.
+  const bool needs_date = freed_locations_.size() < kMaxFreedLocationCount &&
+                          freed_locations_.size() < max_acknowledged_count;
+  return unrecorded_release_time_us_.value_or(needs_date ? default_time_us : 0);
+}
+
 int64_t GarbageQueue::GetForgottenReleaseTimeUs() const {
-  if (freed_locations_.size() < kMaxFreedLocationCount) return 0;
-  return freed_blocks_.empty() ? INT64_MAX : freed_blocks_.front().release_time_us();
+  const int64_t unrecorded_time_us = GetUnrecordedReleaseTimeUs(INT64_MAX);
+  if (freed_locations_.size() < kMaxFreedLocationCount) return unrecorded_time_us;
+  if (freed_blocks_.empty()) return INT64_MAX;
+  return std::max(unrecorded_time_us, freed_blocks_.front().release_time_us());
 }
 
 bool GarbageQueue::ScanRecords(uint64_t first, uint64_t end, const EntryTree& tree,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -70,6 +71,11 @@ class GarbageQueue {
   void RecordFreedLocations(uint64_t first, uint64_t end, int64_t release_time_us,
                             const EntryTree& tree);
 
+  // See pb::GarbageQueueState::unrecorded_release_time_us.
+  bool has_unrecorded_release_time() const { return unrecorded_release_time_us_.has_value(); }
+  void ClearUnrecordedReleaseTime() { unrecorded_release_time_us_.reset(); }
+  void DateUnrecordedLocations(int64_t now_us);
+
   // Returns an issue time before which all acknowledged locations that it no longer keeps were
   // released: 0 if there are none, and INT64_MAX if the time is unknown.
   int64_t GetForgottenReleaseTimeUs() const;
@@ -77,6 +83,9 @@ class GarbageQueue {
  private:
   // Visits the whole records that have one of those sequences.
   static bool ScanRecords(uint64_t first, uint64_t end, const EntryTree& tree, RunVisitor visitor);
+
+  // Returns `default_time_us` if there may be unrecorded locations that have no date yet.
+  int64_t GetUnrecordedReleaseTimeUs(int64_t default_time_us) const;
 
   uint64_t GetTailSequence() const { return header_.next_sequence() - tail_.size(); }
   void PutRecord(uint64_t first, std::span<const Location> locations, EntryTree& tree);
@@ -86,6 +95,7 @@ class GarbageQueue {
   std::vector<Location> tail_;  // Keeps the tree out of the cost of most deletes.
   std::deque<Location> freed_locations_;
   std::vector<pb::GarbageQueueState::FreedBlock> freed_blocks_;
+  std::optional<int64_t> unrecorded_release_time_us_;
 };
 
 // Returns those of `locations` that `excluded` lacks.

@@ -56,6 +56,7 @@ Result<FileScan> ScanFiles(InventoryCut& cut, const pb::ShardInventory& inventor
 
 Result<FreedLocations> FreedLocations::Read(InventoryCut& cut) {
   FreedLocations freed;
+  freed.may_lack_settings_ = cut.offline_shards().size() == cut.shard_count();
   std::map<ShardId, pb::InventoryRequest> requests;
   for (ShardId shard = kFirstShard; shard <= cut.shard_count(); ++shard) {
     requests[shard].set_first_freed_sequence(0);
@@ -86,7 +87,11 @@ bool FreedLocations::Contains(const Location& location) const {
 // A file leaves its shard before another one releases its locations. So if the release precedes a
 // committed write of the surviving log, that log has the rename or the migration too.
 ShardId FreedLocations::FindIncompleteShard(const pb::ShardInventory& inventory) const {
-  if (inventory.space().garbage_queue().header().settings().version() == 0) return 0;
+  if (inventory.space().garbage_queue().header().settings().version() == 0) {
+    if (!may_lack_settings_) return 0;
+    // ReformGroups refuses a former voter only if a replica has the settings.
+    if (inventory.recovery().is_former_voter()) return inventory.shard();
+  }
   const int64_t complete_until_us = inventory.recovery().last_write_time_us() - kMaxClockSkew / 1us;
   for (const auto& [shard, release_time_us] : forgotten_release_times_us_) {
     if (shard != inventory.shard() && release_time_us > complete_until_us) return shard;
@@ -106,8 +111,8 @@ Result<RepairPlan> PlanFreedFileSalvage(InventoryCut& cut, const PartitionGraph&
       return MakeArgumentError(
           "shard {} stays offline, because a collector may have freed the data of files that had "
           "left it: shard {} does not know all locations that were freed since the survivor's last "
-          "write (it keeps {}, and none after --allow-empty); pass --accept-freed-data, and verify "
-          "the data of the shard's files",
+          "write (it keeps {}, and none from before an upgrade or --allow-empty); pass "
+          "--accept-freed-data, and verify the data of the shard's files",
           inventory.shard(), incomplete_shard, kMaxFreedLocationCount);
     }
     if (scan.freed_file_ids.empty()) continue;

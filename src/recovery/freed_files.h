@@ -26,6 +26,7 @@ class FreedLocations {
  private:
   std::vector<std::pair<uint64_t, uint32_t>> locations_;  // Sorted by object and server.
   std::map<ShardId, int64_t> forgotten_release_times_us_;
+  bool may_lack_settings_ = false;  // Every shard is offline, so all may have missed an enabling.
 };
 
 // Moves each file of an offline shard that has one of `freed` to lost+found. Requires that the

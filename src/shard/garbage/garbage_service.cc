@@ -17,7 +17,8 @@ constexpr Duration kVoterPollInterval = 1ms;
 uint64_t GetSize(const pb::SequenceRange& range) { return range.end() - range.first(); }
 
 Status CheckCommand(const pb::GarbageCommand& command) {
-  if (command.has_add_timestamp() || command.has_raise_deliverable_end()) {
+  if (command.has_add_timestamp() || command.has_raise_deliverable_end() ||
+      command.has_date_unrecorded_locations()) {
     return MakeArgumentError("only a shard's leader proposes this garbage command");
   }
   if (command.configure().delay_s() > kMaxGarbageDelaySeconds) {

@@ -23,7 +23,27 @@ void GarbageTimestamper::ScheduleTimestamp() {
   }
 }
 
+void GarbageTimestamper::DateUnrecordedLocations() {
+  const GarbageQueue& queue = context_.state.name_space.store().garbage_queue();
+  const ClusterTime& time = context_.node.time;
+  if (is_proposed_ || queue.header().settings().version() == 0 ||
+      queue.has_unrecorded_release_time() || !time.IsSynchronized()) {
+    return;
+  }
+  // After a restart of all nodes, the issue time may omit the time for which they were down.
+  const TimePoint now = context_.loop.Now();
+  pb::ShardCommand command;
+  command.mutable_garbage()->set_date_unrecorded_locations(
+      std::max<int64_t>(time.GetIssueTimeUs(now), time.GetWallTime(now) / 1us));
+  is_proposed_ = true;
+  commands_.Run(command, [this](const pb::ShardReply&) {
+    is_proposed_ = false;
+    ScheduleTimestamp();
+  });
+}
+
 void GarbageTimestamper::ProposeTimestamp() {
+  DateUnrecordedLocations();
   const pb::GarbageQueueHeader& header = context_.state.name_space.store().garbage_queue().header();
   const int64_t now_us = context_.node.time.GetIssueTimeUs(context_.loop.Now());
   const int64_t interval_us =

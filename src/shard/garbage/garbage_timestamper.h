@@ -18,6 +18,8 @@ class GarbageTimestamper {
   void ProposeTimestamp();
 
  private:
+  void DateUnrecordedLocations();
+
   const ShardContext& context_;
   CommandRunner& commands_;
   bool is_proposed_ = false;

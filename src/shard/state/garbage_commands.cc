@@ -24,6 +24,8 @@ CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& c
       const uint64_t end = std::min(command.acknowledge().end(), queue.header().deliverable_end());
       if (command.records_freed_locations()) {
         queue.RecordFreedLocations(first, end, command.release_time_us(), store.tree());
+      } else {
+        queue.ClearUnrecordedReleaseTime();
       }
       store.RemoveQueuedLocations(first, end);
       break;
@@ -38,6 +40,9 @@ CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& c
       break;
     case pb::GarbageCommand::kRaiseDeliverableEnd:
       queue.RaiseDeliverableEnd(command.raise_deliverable_end());
+      break;
+    case pb::GarbageCommand::kDateUnrecordedLocations:
+      queue.DateUnrecordedLocations(command.date_unrecorded_locations());
       break;
     case pb::GarbageCommand::KIND_NOT_SET:
       break;

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "protocol/garbage_messages.h"
 #include "recovery/reformation.h"
@@ -177,37 +176,57 @@ TEST_F(RecoveryFreedFilesTest, DelayThatExceedsTheLostTimeNeedsNoFlag) {
   EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk);
 }
 
-// A known issue: an acknowledgement of a feature version before 5 records neither its locations
-// nor that the shard's list is incomplete.
-TEST_F(RecoveryFreedFilesTest, KnownIssueFileFreedBeforeTheUpgradeIsRestored) {
+class RecoveryAfterUpgradeTest : public RecoveryFreedFilesTest {
+ protected:
+  // Logs an acknowledgement as feature versions before 5 did, which records no locations.
+  void CollectInEarlierFormat() {
+    ASSERT_EQ(ReadGarbage().locations.size(), 1);
+    pb::ShardCommand command;  // Without `records_freed_locations`.
+    command.mutable_garbage()->mutable_acknowledge()->set_end(UINT64_MAX);
+    // A leader applies only the commands that it has built itself, so it restarts before the
+    // commit.
+    const size_t leader_index = GetLeaderIndex(published_shard_);
+    Machine& leader = cluster().GetMachine(leader_index);
+    simulator().GetNetwork().StallDelivery(leader.GetAddress(), 200ms);
+    ASSERT_TRUE(FindGroup(leader_index, published_shard_)
+                    ->Propose(EncodeCommandEntry(command), /*priority=*/{})
+                    .ok());
+    simulator().RunFor(100ms);
+    leader.Kill();
+    cluster().StartNode(leader_index);
+    simulator().RunFor(3s);
+    pb::ControlRequest request;
+    request.mutable_garbage()->set_shard(published_shard_);
+    const Result<pb::ControlReply> reply = cluster().Control(request);
+    ASSERT_TRUE(reply.ok()) << reply.status().ToString();
+    ASSERT_EQ(reply->garbage().replies(0).header().location_count(), 0);
+  }
+};
+
+TEST_F(RecoveryAfterUpgradeTest, SurvivorFromBeforeTheUpgradeNeedsTheFlag) {
   CreateWithLocations("/lost/file");
   StopSurvivor();
   PublishAndDelete("/lost/file");
-  ASSERT_EQ(ReadGarbage().locations.size(), 1);
-  pb::ShardCommand command;  // Without `records_freed_locations`.
-  command.mutable_garbage()->mutable_acknowledge()->set_end(UINT64_MAX);
-  // A leader applies only the commands that it has built itself, so it restarts before the commit.
-  const size_t leader_index = GetLeaderIndex(published_shard_);
-  Machine& leader = cluster().GetMachine(leader_index);
-  simulator().GetNetwork().StallDelivery(leader.GetAddress(), 200ms);
-  ASSERT_TRUE(FindGroup(leader_index, published_shard_)
-                  ->Propose(EncodeCommandEntry(command), /*priority=*/{})
-                  .ok());
-  simulator().RunFor(100ms);
-  leader.Kill();
-  cluster().StartNode(leader_index);
-  simulator().RunFor(3s);
-  pb::ControlRequest request;
-  request.mutable_garbage()->set_shard(published_shard_);
-  const Result<pb::ControlReply> reply = cluster().Control(request);
-  ASSERT_TRUE(reply.ok()) << reply.status().ToString();
-  ASSERT_EQ(reply->garbage().replies(0).header().location_count(), 0);
+  ASSERT_NO_FATAL_FAILURE(CollectInEarlierFormat());
   LoseMajority();
-  if (const Status status = recovery_.RecoverAll(); !status.ok()) {
-    ASSERT_THAT(status.message(), HasSubstr("--accept-freed-data"));
-  }
-  const ErrorCode code = Lookup("/lost/file");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, ErrorCode::kOk), "code");
+  EXPECT_THAT(recovery_.RecoverAll().message(), HasSubstr("--accept-freed-data"));
+  EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kUnavailable);
+  ASSERT_TRUE(recovery_.RecoverAll(/*allows_empty=*/false, /*accepts_freed_data=*/true).ok());
+  EXPECT_TRUE(recovery_.report().may_lack_freed_locations);
+}
+
+TEST_F(RecoveryAfterUpgradeTest, SurvivorWithAWriteAfterTheUpgradeNeedsNoFlag) {
+  CreateWithLocations("/lost/file");
+  PublishAndDelete("/lost/file");
+  ASSERT_NO_FATAL_FAILURE(CollectInEarlierFormat());
+  simulator().RunFor(5s);
+  CreateWithLocations("/lost/freed");
+  CreateWithLocations("/lost/intact");
+  StopSurvivor();
+  PublishAndDelete("/lost/freed");
+  ASSERT_EQ(CollectGarbage(), 1);
+  LoseMajorityAndRecover();
+  EXPECT_THAT(Walk("/lost"), ElementsAre("/lost/intact"));
 }
 
 class RecoveryWithoutGarbageSettingsTest : public RecoveryFreedFilesTest {
@@ -215,8 +234,8 @@ class RecoveryWithoutGarbageSettingsTest : public RecoveryFreedFilesTest {
   RecoveryWithoutGarbageSettingsTest() : RecoveryFreedFilesTest(/*enables_queue=*/false) {}
 };
 
-// A known issue: the survivor's disk equals that of a cluster whose queue was never on.
-TEST_F(RecoveryWithoutGarbageSettingsTest, KnownIssueFreedFileIsRestored) {
+// The survivor's disk equals that of a cluster whose queue was never on.
+TEST_F(RecoveryWithoutGarbageSettingsTest, ShardStaysOfflineIfAnotherStartsEmpty) {
   CreateWithLocations("/lost/file");
   for (size_t index = 0; index < cluster().GetNodeCount(); ++index) {
     if (index != survivor_index_) lost_indexes_.insert(index);
@@ -226,11 +245,10 @@ TEST_F(RecoveryWithoutGarbageSettingsTest, KnownIssueFreedFileIsRestored) {
   PublishAndDelete("/lost/file");
   ASSERT_EQ(CollectGarbage(), 1);
   LoseMajority();
-  if (const Status status = recovery_.RecoverAll(/*allows_empty=*/true); !status.ok()) {
-    ASSERT_THAT(status.message(), HasSubstr("--accept-freed-data"));
-  }
-  const ErrorCode code = Lookup("/lost/file");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, ErrorCode::kOk), "code");
+  EXPECT_THAT(recovery_.RecoverAll(/*allows_empty=*/true).message(),
+              HasSubstr("--accept-freed-data"));
+  EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kUnavailable);
+  EXPECT_TRUE(recovery_.RecoverAll(/*allows_empty=*/true, /*accepts_freed_data=*/true).ok());
 }
 
 }  // namespace
