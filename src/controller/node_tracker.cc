@@ -365,6 +365,13 @@ NodeCondition NodeTracker::GetCondition(const pb::NodeRecord& node) const {
 void NodeTracker::RetireNode(pb::NodeRecord node, std::string reason) {
   RememberCertificateSerial(node);
   MarkRemoved(node);
+  // Its machine stays in the cluster. After a reboot, the old boot id would suggest a lost host.
+  if (std::ranges::any_of(editor_.map().nodes(), [&](const auto& item) {
+        return item.first != node.id() && item.second.up() &&
+               item.second.process().boot_id() == node.process().boot_id();
+      })) {
+    node.clear_process();
+  }
   reports_.Erase(node.id());
   last_change_ = loop_.Now();
   editor_.RecordEvent(node.is_revoked() ? "node_revoked" : "node_removed",

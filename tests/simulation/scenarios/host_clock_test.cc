@@ -35,12 +35,16 @@ class HostClockTest : public TrashTest {
     for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
       test_.MkdirOnShard(fmt::format("/{}", shard), shard);
     }
+    SetGarbageDelay(/*version=*/1, kGarbageDelay);
+  }
+
+  void SetGarbageDelay(uint64_t version, Duration delay) {
     pb::ControlRequest request;
     pb::GarbageSettings& settings =
         *request.mutable_garbage()->mutable_command()->mutable_configure();
-    settings.set_version(1);
+    settings.set_version(version);
     settings.set_enabled(true);
-    settings.set_delay_s(kGarbageDelay / 1s);
+    settings.set_delay_s(delay / 1s);
     EXPECT_EQ(test_.Wait(test_.StartControl(request)), kOk);
   }
 
@@ -402,6 +406,22 @@ TEST_P(LastHostTest, ClockThatIsAheadExpiresNothingEarly) {
   EXPECT_EQ(ListTrashedPaths().size(), 1);
 }
 
+TEST_P(LastHostTest, ClockThatGoesBackStopsNoDelivery) {
+  SetGarbageDelay(/*version=*/2, 1min);
+  RemoveSecondHost();
+  RemoveTreeAndFile("/1");
+  test_.simulator().RunFor(5s);
+  JumpHostClocks("a", -48h);
+  RemoveTreeAndFile("/2");
+  test_.simulator().RunFor(5s);
+  RestartFirstHost();
+  RemoveTreeAndFile("/3");
+  test_.simulator().RunFor(20s);
+  EXPECT_EQ(CountDeliverableLocations(), 0);
+  test_.simulator().RunFor(7min);
+  EXPECT_EQ(CountDeliverableLocations(), 3);
+}
+
 // The host's clock stands still during an outage of two days.
 TEST_P(LastHostTest, RemovalsAreDatedWhenOtherHostsJoin) {
   RemoveSecondHost();
@@ -440,6 +460,27 @@ TEST_F(OneMachineClockTest, ContainerThatStaysDownAfterARebootStopsNoDelivery) {
   test_.simulator().RunFor(kGarbageDelay - 5s);
   EXPECT_EQ(CountDeliverableLocations(), 0);
   test_.simulator().RunFor(90s);
+  EXPECT_EQ(CountDeliverableLocations(), 1);
+}
+
+TEST_F(OneMachineClockTest, RemovedContainerIsNoLostHostAfterARebootOfItsMachine) {
+  const size_t removed_index = hosts_.size() - 1;
+  const NodeId node = test_.cluster().FindMember(removed_index)->id();
+  pb::ControlRequest request;
+  request.mutable_drain_node()->set_node(node);
+  ASSERT_EQ(test_.cluster().Control(request).status().message(), "");
+  test_.simulator().RunFor(20s);
+  GetMachine(removed_index).Kill();
+  test_.simulator().RunFor(10s);
+  request.mutable_remove_node()->set_node(node);
+  ASSERT_EQ(test_.cluster().Control(request).status().message(), "");
+  RemoveTreeAndFile("/1");
+  test_.simulator().RunFor(10s);
+  labels_->boot_ids = "bbbbbb";
+  for (size_t index = 0; index < removed_index; ++index) GetMachine(index).Kill();
+  JumpHostClocks("a", 2 * kGarbageDelay);
+  for (size_t index = 0; index < removed_index; ++index) test_.cluster().StartNode(index);
+  test_.simulator().RunFor(1min);
   EXPECT_EQ(CountDeliverableLocations(), 1);
 }
 
