@@ -27,11 +27,12 @@ namespace {
 // The components that exist while the replica leads. Destroying them cancels their work.
 struct Leader {
   Leader(const ShardContext& context, Responder& responder, ReadBarrier& read_barrier,
-         StatusResolver& resolver, const WatermarkClock& watermark_clock, LoadTracker& load)
+         StatusResolver& resolver, const WatermarkClock& watermark_clock, LoadTracker& load,
+         const GarbageAttribution& garbage)
       : conflicts(context),
         commands(context, conflicts),
         renames(context, [this](ShardId shard) { coordinator.FlushCommits(shard); }),
-        writes(context, responder, read_barrier, conflicts, renames, commands),
+        writes(context, responder, read_barrier, conflicts, renames, commands, garbage),
         write_backlog(context, responder, writes),
         coordinator(context, commands, writes),
         boundary_merger(context, commands, coordinator),
@@ -92,6 +93,10 @@ struct Replica::Components {
     for (ReadService* reads : read_services) reads->OnIntentsResolved();
   }
 
+  const pb::GarbageQueueHeader& GetGarbageHeader() const {
+    return state.name_space.store().garbage_queue().header();
+  }
+
   void ApplyWriteBatch(ByteReader& reader) {
     const WriteBatchHeader header = WriteBatchHeader::Decode(reader);
     if (!reader.ok()) return ReportUnknownEntry();
@@ -108,7 +113,12 @@ struct Replica::Components {
   void ApplyClientWrite(const WriteBatchReader::Write& write, const WriteBatchHeader& header) {
     const auto& [request, encoded, slot, destination] = write;
     ++metrics.applied_write_count;
+    const uint64_t first_sequence = GetGarbageHeader().next_sequence();
     const AppliedWrite applied = ApplyWrite(state, request, header, &slot, destination);
+    if (GetGarbageHeader().next_sequence() != first_sequence && applied.partition != nullptr &&
+        applied.partition->quota) {
+      garbage.AddRelease(applied.partition->directory_id, first_sequence, GetGarbageHeader());
+    }
     if (!leader) return;
     if (destination.transaction != 0) {
       leader->renames.Close(destination, applied.committed_destination);
@@ -128,8 +138,8 @@ struct Replica::Components {
   }
 
   void StartLeader() {
-    leader =
-        std::make_unique<Leader>(context, responder, read_barrier, resolver, watermark_clock, load);
+    leader = std::make_unique<Leader>(context, responder, read_barrier, resolver, watermark_clock,
+                                      load, garbage);
     state.name_space.SetEffectSink(
         std::bind_front(&Coordinator::GetEffectBuffer, &leader->coordinator));
   }
@@ -157,6 +167,7 @@ struct Replica::Components {
       if (is_pinned) cuts.Pin(state.last_intent_id, state);
       cuts.RecordPinResult(index, is_pinned ? state.last_intent_id : 0);
     }
+    if (command.has_garbage()) garbage.RemoveCollected(GetGarbageHeader());
     if (command.has_watermark_us()) watermark_clock.OnWatermarkChanged();
     if (offline_leader) return CompleteOfflineCommand(result);
     if (leader) leader->commands.OnCommandApplied(entry, std::move(result));
@@ -184,6 +195,7 @@ struct Replica::Components {
   LoadTracker load;
   SlowdownDetector slowdowns{context.metrics};
   UnansweredWriteReporter unanswered_writes{context};
+  GarbageAttribution garbage;
   CutStore cuts;
   HeapCompactor compactor;
   TrashIndex trash_index{context.loop, state.name_space};
@@ -375,6 +387,7 @@ std::unique_ptr<raft::SnapshotLoader> Replica::CreateLoader() {
   return CreateShardLoader(components_->state, [&components = *components_] {
     components.OnIntentsResolved();
     components.trash_index.Invalidate();
+    components.garbage = {};
     components.cuts.DropAllCuts();
     int64_t& allowance_bytes = components.context.node.state_allowance_bytes;
     // The node's last measurement may lack the new state.

@@ -31,6 +31,11 @@ constexpr size_t kMaxBulkBytes = 1 << 20;
 // The retry table keeps a client until its newest write is old, so that time must be plausible.
 constexpr std::chrono::microseconds kMaxClockLead = 24h;
 constexpr Duration kUnreservedRemovalInterval = 50ms;
+// The queued locations of a partition with a quota may take this multiple of the free memory.
+constexpr uint64_t kMaxGarbageToFreeRatio = 2;
+constexpr std::string_view kGarbageShareMessage =
+    "the directory has a quota, and the locations that it has released take too much of the "
+    "memory until a collector frees them";
 
 bool HasLogSpace(SpaceLevel level, Operation operation) {
   if (level < SpaceLevel::kRemovalsOnly) return true;
@@ -68,11 +73,13 @@ size_t RetainRequest(PendingWrite& write, std::string_view encoded) {
 
 WriteService::WriteService(const ShardContext& context, Responder& responder,
                            ReadBarrier& read_barrier, ConflictQueue& conflicts,
-                           OptimisticRenames& renames, CommandRunner& commands)
+                           OptimisticRenames& renames, CommandRunner& commands,
+                           const GarbageAttribution& garbage)
     : context_(context),
       responder_(responder),
       conflicts_(conflicts),
       renames_(renames),
+      garbage_(garbage),
       rename_probe_(context, read_barrier, conflicts, participants_),
       releases_(context.loop, commands),
       window_(context.loop),
@@ -265,9 +272,28 @@ void WriteService::StartWrite(PendingWrite& write, std::string_view encoded) {
     Answer(write, {Disposition::kOverloaded}, request_);
   } else if (request_.operation == Operation::kRename) {
     StartRename(write, encoded);
+  } else if (ExceedsGarbageShare(request_)) {
+    RIDGEWAY_COVER("garbage.share_exceeded");
+    Propose(write, encoded, /*refuse_on_conflict=*/false, {}, /*has_remote_entries=*/false,
+            ErrorCode::kNoSpace);
   } else {
     ProposeRequest(write, encoded);
   }
+}
+
+// Each new location may end in the garbage queue, which the limits of a quota do not count.
+bool WriteService::ExceedsGarbageShare(const Request& request) const {
+  if (garbage_.empty() || RefusesGrowth(context_.node) ||
+      (request.operation != Operation::kCreate && request.operation != Operation::kUpdate) ||
+      request.locations.empty() || IsRootPath(request.path)) {
+    return false;
+  }
+  const Namespace& name_space = context_.state.name_space;
+  const Resolution parent =
+      name_space.Resolve(GetEntryRouteKey(name_space.hash_seed(), request.path));
+  return parent.found() && parent.partition->quota &&
+         garbage_.GetQueuedBytes(parent.partition->directory_id) >
+             kMaxGarbageToFreeRatio * context_.node.memory_budget.eventual_growth_bytes;
 }
 
 // A few removals pass without a reservation, because their purge is what relieves a full node.
@@ -510,10 +536,12 @@ void WriteService::Answer(PendingWrite& write, const WriteResult& result, const 
   const bool is_final = result.disposition != Disposition::kOverloaded &&
                         result.disposition != Disposition::kNotLeader;
   const uint64_t request_id = is_final ? write.first_request_id : write.last_request_id;
+  const bool exceeds_share = result.error == ErrorCode::kNoSpace && ExceedsGarbageShare(request);
   const Reply reply{.disposition = result.disposition,
                     .error = result.error,
                     .entry = result.entry,
-                    .payload = DescribeRefusal(context_.node, result.error)};
+                    .payload = exceeds_share ? kGarbageShareMessage
+                                             : DescribeRefusal(context_.node, result.error)};
   const bool limits_sender =
       IsWrite(request.operation) && (hot_directories_.empty() || request.path.empty() ||
                                      hot_directories_.contains(GetParentPath(request.path)));

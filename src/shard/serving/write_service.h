@@ -11,6 +11,7 @@
 #include "shard/coordination/optimistic_renames.h"
 #include "shard/coordination/participant_monitor.h"
 #include "shard/coordination/rename_probe.h"
+#include "shard/garbage/garbage_attribution.h"
 #include "shard/serving/leader_reachability.h"
 #include "shard/serving/log_window.h"
 #include "shard/serving/pending_writes.h"
@@ -30,7 +31,8 @@ namespace ridgeway {
 class WriteService {
  public:
   WriteService(const ShardContext& context, Responder& responder, ReadBarrier& read_barrier,
-               ConflictQueue& conflicts, OptimisticRenames& renames, CommandRunner& commands);
+               ConflictQueue& conflicts, OptimisticRenames& renames, CommandRunner& commands,
+               const GarbageAttribution& garbage);
 
   // `delay` is the time since `arrival`.
   void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
@@ -86,6 +88,7 @@ class WriteService {
   bool IsLogBacklogged() const;
   void ReleaseResults(const Request& request);
   WriteResult CheckSpace(std::string_view path) const;
+  bool ExceedsGarbageShare(const Request& request) const;
   bool TryReserveRemoval(const Request& request);
   bool MustDelayTransaction(const Request& request) const;
   // Returns the name of the queue in which a change of the entry `path` must wait, or null.
@@ -123,6 +126,7 @@ class WriteService {
   Responder& responder_;
   ConflictQueue& conflicts_;
   OptimisticRenames& renames_;
+  const GarbageAttribution& garbage_;
   ParticipantMonitor participants_{context_};
   EmptinessProbe emptiness_probe_{context_};
   RenameProbe rename_probe_;

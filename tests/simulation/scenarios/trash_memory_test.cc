@@ -315,30 +315,105 @@ TEST_F(DelayedGarbageTest, ErrorAndStatusNameALongDelay) {
       5s));
 }
 
-// A known issue: no quota counts the garbage queue.
-TEST_F(DelayedGarbageTest, QuotaLimitsTheQueuedLocations) {
+// A known issue: the locations of one delay exceed their reserve.
+TEST_F(DelayedGarbageTest, FullTrashRefusesNoCreateDuringALongDelay) {
+  FillNodes(1h);
+  const size_t refused_count = CreateLargeFiles("/live", 500);
+  ASSERT_FALSE(ListEvents("tree_purged").empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+}
+
+// The directory /team has a quota of 10 entries.
+class QuotaGarbageTest : public DelayedGarbageTest {
+ protected:
+  void SetUp() override {
+    extra_bytes = kLimitBytes * 7 / 10;
+    test_.Mkdir("/team");
+    test_.Create("/team/file");
+    ASSERT_EQ(test_.Wait(test_.StartOnLoop([](AsyncClient& client, auto done) {
+      client.SetQuota("/team", {.entry_count = 10},
+                      [done](const auto& quota) { done(quota.code()); });
+    })),
+              kOk);
+  }
+
+  // Returns the first error.
+  ErrorCode ReplaceLocations(int update_count) {
+    ErrorCode code = kOk;
+    for (int count = 0; count < update_count && code == kOk; ++count) {
+      std::vector<Location> locations;
+      while (locations.size() < 1000)
+        locations.push_back({1, test_.simulator().GetRandom().Generate()});
+      code = test_.Wait(test_.StartOnLoop([&](AsyncClient& client, auto done) {
+        client.Update("/team/file", {.locations = locations},
+                      [done](const auto& entry) { done(entry.code()); });
+      }));
+    }
+    return code;
+  }
+};
+
+TEST_F(QuotaGarbageTest, QuotaLimitsTheQueuedLocations) {
   EnableQueue(24h);
-  extra_bytes = kLimitBytes * 7 / 10;
-  test_.Mkdir("/team");
-  test_.Create("/team/file");
-  ASSERT_EQ(test_.Wait(test_.StartOnLoop([](AsyncClient& client, auto done) {
-    client.SetQuota("/team", {.entry_count = 10},
-                    [done](const auto& quota) { done(quota.code()); });
-  })),
-            kOk);
-  ErrorCode code = kOk;
-  for (int count = 0; count < 500 && code == kOk; ++count) {
-    std::vector<Location> locations;
-    while (locations.size() < 1000)
-      locations.push_back({1, test_.simulator().GetRandom().Generate()});
-    code = test_.Wait(test_.StartOnLoop([&](AsyncClient& client, auto done) {
-      client.Update("/team/file", {.locations = locations},
-                    [done](const auto& entry) { done(entry.code()); });
-    }));
+  EXPECT_EQ(ReplaceLocations(500), kNoSpace);
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/other")), kOk);
+  test_.simulator().RunFor(5s);
+  EXPECT_EQ(ReplaceLocations(500), kNoSpace);
+  EXPECT_EQ(CreateLargeFiles("/live", 50), 0);
+  EXPECT_EQ(test_.Wait(test_.StartDelete("/team/file")), kOk);
+}
+
+TEST_F(QuotaGarbageTest, WritesResumeAfterTheCollection) {
+  EnableQueue(20s);
+  ASSERT_EQ(ReplaceLocations(500), kNoSpace);
+  RunCollector(25s);
+  EXPECT_EQ(ReplaceLocations(20), kOk);
+}
+
+// A known issue: the locations of a removed tree are queued later, without their directory.
+TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfRemovedTrees) {
+  EnableQueue(24h);
+  for (int count = 0; count < 200 && CreateLargeFiles("/team/tree", 8) == 0; ++count) {
+    ASSERT_EQ(test_.Wait(test_.StartRemoveTree("/team/tree")), kOk);
   }
   const ErrorCode create_code = test_.Wait(test_.StartCreate("/other"));
   ASSERT_THAT(create_code, testing::AnyOf(kOk, kNoSpace));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, kOk), "create_code");
+}
+
+// A known issue: no quota counts the trash.
+TEST_F(QuotaGarbageTest, QuotaProtectsTheTrashOfOthers) {
+  TrashLargeTree("/other", 100);
+  for (int count = 0; count < 100; ++count) TrashLargeTree("/team/tree", 8);
+  ASSERT_EQ(ListEvents("tree_purged").at(0).reason(), "a node is short of memory");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ListTrashedPaths(), testing::Contains("/other")), "/other");
+}
+
+// A known issue: a purge is a write, so it needs the shard's leader.
+TEST_F(TrashMemoryTest, TrashOfALeaderlessShardBlocksNoOtherShard) {
+  std::map<ShardId, std::set<size_t>> nodes_by_shard;
+  VisitReplicas(test_.cluster(), [&](size_t index, raft::Group&, const Replica& replica) {
+    nodes_by_shard[replica.state().shard()].insert(index);
+  });
+  std::vector<size_t> lost_indexes;
+  const auto lost_shard = std::ranges::find_if(nodes_by_shard, [&](const auto& item) {
+    lost_indexes.clear();
+    std::ranges::set_difference(item.second, nodes_by_shard.at(kFirstShard),
+                                std::back_inserter(lost_indexes));
+    return lost_indexes.size() == 2;
+  });
+  ASSERT_NE(lost_shard, nodes_by_shard.end());
+  test_.MkdirOnShard("/lost", lost_shard->first);
+  TrashLargeTree("/lost/tree", 1000);
+  for (const size_t index : lost_indexes) cluster->GetMachine(index).Kill();
+  extra_bytes = kLimitBytes * 86 / 100 - MeasureFullestNode();
+  test_.simulator().RunFor(15s);
+  const ErrorCode create_code = test_.Wait(test_.StartCreate("/refused"));
+  ASSERT_THAT(create_code, testing::AnyOf(kOk, kNoSpace));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, kOk), "create_code");
+  for (const size_t index : lost_indexes) cluster->StartNode(index);
+  test_.simulator().RunFor(15s);
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/accepted")), kOk);
 }
 
 // A known issue: a cut pins the purged trees, and a full trash leaves little memory for them.
@@ -358,8 +433,13 @@ TEST_F(TrashMemoryTest, BackupSurvivesPurgesOfAFullTrash) {
     for (size_t index = 0; index < cluster->GetNodeCount(); ++index) {
       Replica* replica = cluster->FindMember(index)->replicas().FindReplica(kFirstShard);
       if (replica == nullptr) continue;
-      replica->HandleCutRequest(keep_alive,
-                                [&](const auto& reply) { cut_count += reply.ok() ? 1 : 0; });
+      replica->HandleCutRequest(keep_alive, [&](const auto& reply) {
+        if (reply.ok()) {
+          ++cut_count;
+        } else {
+          EXPECT_THAT(reply.status().message(), testing::HasSubstr("its node has no memory"));
+        }
+      });
     }
     return cut_count;
   };
