@@ -13,9 +13,11 @@ constexpr double kHardLimitFraction = 0.95;
 constexpr double kGrowthFraction = 0.02;
 
 // The state may grow until the resident size is kStateCeilingFraction. Buffers and pinned pages are
-// transient, so they leave it at least kMinHeadroomFraction.
+// transient, so they leave it at least kMinHeadroomFraction. From kPauseFraction, that headroom is
+// withheld until they are freed.
 constexpr double kStateCeilingFraction = 0.92;
 constexpr double kMinHeadroomFraction = 0.05;
+constexpr double kPauseFraction = 0.93;
 // Leaders stop this far below the ceiling, so that only a lagging follower reaches it.
 constexpr double kWriteMarginFraction = 0.01;
 // A smaller budget would make writes time out instead of failing.
@@ -58,6 +60,19 @@ void MemoryAccount::Update(uint64_t resident_bytes, uint64_t state_bytes, bool i
       is_state_full_ ? 0 : static_cast<uint64_t>(std::max(free_bytes + exempt_bytes_, 0.0));
   budget_.growth_bytes = is_growing_too_fast ? 0 : budget_.eventual_growth_bytes;
   UpdateStateHeadroom(fraction, state_bytes, is_loading);
+  ReserveReplayMemory(state_bytes);
+}
+
+// The pages that a removal leaves resident lower the ceiling, but a restarted process lacks them.
+void MemoryAccount::ReserveReplayMemory(uint64_t state_bytes) {
+  if (replay_excess_bytes_ == 0) {
+    replay_ceiling_bytes_ = state_ceiling_bytes_;
+    return;
+  }
+  replay_ceiling_bytes_ = std::max(replay_ceiling_bytes_, state_ceiling_bytes_);
+  const double free_bytes = replay_ceiling_bytes_ - state_bytes - replay_excess_bytes_;
+  budget_.growth_bytes =
+      std::min(budget_.growth_bytes, static_cast<uint64_t>(std::max(free_bytes, 0.0)));
 }
 
 void MemoryAccount::UpdateStateHeadroom(double resident_fraction, uint64_t state_bytes,
@@ -74,6 +89,14 @@ void MemoryAccount::UpdateStateHeadroom(double resident_fraction, uint64_t state
   budget_.write_bytes =
       write_bytes < kMinWriteFraction * limit_bytes_ ? 0 : static_cast<uint64_t>(write_bytes);
   if (budget_.write_bytes == 0) budget_.Deduct(UINT64_MAX);
+
+  // A state that has shrunk grows back into memory that is still resident.
+  const uint64_t reusable_bytes = std::max(state_bytes, max_state_bytes_.value_or(0)) - state_bytes;
+  const double unused_bytes = (kPauseFraction - resident_fraction) * limit_bytes_ + reusable_bytes;
+  state_headroom_bytes_ = std::min(state_headroom_bytes_, static_cast<int64_t>(unused_bytes));
+  budget_.write_bytes =
+      std::min(budget_.write_bytes,
+               static_cast<uint64_t>(std::max(unused_bytes, kMinWriteFraction * limit_bytes_)));
 }
 
 }  // namespace ridgeway

@@ -37,6 +37,10 @@ class MemoryAccount {
   // From the next update on, the budget ignores `byte_count` of the state. `free_bytes` does not.
   void SetExemptBytes(uint64_t byte_count) { exempt_bytes_ = byte_count; }
 
+  // From the next update on, growth waits unless `byte_count` more would fit below the ceiling. See
+  // GroupStatus::replay_excess_bytes.
+  void SetReplayExcessBytes(uint64_t byte_count) { replay_excess_bytes_ = byte_count; }
+
   // What the state may add by any means. Negative if it is already larger than that permits.
   int64_t state_headroom_bytes() const { return state_headroom_bytes_; }
 
@@ -45,6 +49,7 @@ class MemoryAccount {
 
  private:
   void UpdateStateHeadroom(double resident_fraction, uint64_t state_bytes, bool is_loading);
+  void ReserveReplayMemory(uint64_t state_bytes);
 
   const uint64_t limit_bytes_;
   std::optional<uint64_t> max_state_bytes_;
@@ -55,6 +60,8 @@ class MemoryAccount {
   int64_t free_bytes_ = MemoryBudget::kUnlimitedBytes;
   MemoryBudget budget_;
   double state_ceiling_bytes_ = 0;
+  uint64_t replay_excess_bytes_ = 0;
+  double replay_ceiling_bytes_ = 0;
   int64_t state_headroom_bytes_ = MemoryBudget::kUnlimitedBytes;
 };
 

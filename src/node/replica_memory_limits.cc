@@ -17,6 +17,8 @@ constexpr double kMinPinnedFraction = 0.01;
 constexpr double kPinnedReserveFraction = 0.01;
 // One replica may exhaust the headroom of the states. This lets the others apply their deletes.
 constexpr double kMinAllowanceFraction = 0.01;
+// A catch-up adds buffers and free heap space too, which only the next measurement shows.
+constexpr int64_t kHeadroomDivisor = 2;
 // One full node must not stop the splits and the ordinary renames of the whole cluster.
 constexpr uint64_t kMinRouteBytes = 512 << 10;
 // The nodes take up to this many measurements (4 s) to store new routes and report their memory.
@@ -61,7 +63,7 @@ void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64
     if (!member->context) continue;
     int64_t& allowance_bytes = member->context->state_allowance_bytes;
     allowance_bytes = headroom_bytes > 0 || member->group->IsLeader()
-                          ? std::max(headroom_bytes / share_count, min_bytes)
+                          ? std::max(headroom_bytes / kHeadroomDivisor / share_count, min_bytes)
                           : std::min(allowance_bytes, min_bytes);
   }
 }

@@ -29,6 +29,10 @@ struct GroupStatus {
 
   // The size of a state that the leader keeps offering and that does not fit into memory, or 0.
   uint64_t refused_state_bytes = 0;
+  // After a restart, the replay would pass through a state that is this much larger than the
+  // present one. 0 unless a snapshot is due for that reason.
+  uint64_t replay_excess_bytes = 0;
+  bool is_suspended = false;           // It applies no entries, for lack of memory.
   bool is_behind_in_apply = false;     // See Options::max_candidate_backlog_bytes.
   std::vector<NodeId> lagging_voters;  // On the leader: those that have not caught up with its log.
 

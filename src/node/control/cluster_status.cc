@@ -179,6 +179,9 @@ class StatusBuilder {
     *node.mutable_load() = report->second->load();
     if (!report->second->address().empty()) node.set_address(report->second->address());
     if (node.load().space_level() != 0) full_nodes_.push_back(record.id());
+    if (!report->second->replica_problems().suspended_groups().empty()) {
+      outgrown_nodes_.push_back(record.id());
+    }
     if (node.load().awaits_garbage_delay()) garbage_delay_nodes_.push_back(record.id());
     if (node.load().is_clock_tied()) {
       tied_nodes_.push_back(record.id());
@@ -221,6 +224,7 @@ class StatusBuilder {
     AddListWarning("nodes that are down", down_nodes_);
     AddListWarning("nodes whose UDP port is blocked", blocked_nodes_);
     AddListWarning("nodes that are out of memory or disk space", full_nodes_);
+    AddListWarning("nodes with a replica that cannot catch up for lack of memory", outgrown_nodes_);
     AddListWarning("nodes that are out of memory until the garbage delay has passed or is lowered",
                    garbage_delay_nodes_);
     AddListWarning(
@@ -327,6 +331,7 @@ class StatusBuilder {
   std::vector<ShardId> offline_shards_;
   std::vector<NodeId> down_nodes_;
   std::vector<NodeId> full_nodes_;
+  std::vector<NodeId> outgrown_nodes_;
   std::vector<NodeId> garbage_delay_nodes_;
   std::vector<NodeId> blocked_nodes_;
   std::vector<NodeId> skewed_nodes_;

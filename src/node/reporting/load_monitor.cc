@@ -52,6 +52,9 @@ void LoadMonitor::TakeSample() {
 
   const std::vector<raft::GroupStatus> groups = replicas_.host().GetGroupStatuses();
   const bool is_loading = std::ranges::any_of(groups, MayBeLoadingState);
+  uint64_t replay_excess_bytes = 0;
+  for (const raft::GroupStatus& group : groups) replay_excess_bytes += group.replay_excess_bytes;
+  memory_account_.SetReplayExcessBytes(replay_excess_bytes);
   memory_account_.Update(usage.resident_bytes, state_bytes, is_loading);
   if (const uint64_t limit_bytes = options_.memory_limit_bytes; limit_bytes != 0) {
     // A replica that has its state must not take the memory of those that are still loading theirs.

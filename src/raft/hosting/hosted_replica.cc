@@ -34,6 +34,8 @@ GroupStatus HostedReplica::GetStatus() const {
           .is_loading = snapshots_.IsLoading(),
           .latest_membership = state.GetMembership(),
           .refused_state_bytes = snapshots_.GetRefusedStateBytes(),
+          .replay_excess_bytes = snapshots_.GetReplayExcessBytes(),
+          .is_suspended = snapshots_.IsSuspended(),
           .is_behind_in_apply = snapshots_.HasState() && state.IsBehindInApply(),
           .lagging_voters = leader == nullptr ? std::vector<NodeId>() : leader->ListLaggingVoters(),
           .has_diverged = state.HasDiverged(),
@@ -209,7 +211,8 @@ bool HostedReplica::IsAppendBufferFull() const {
 
 void HostedReplica::UpdateConditions() {
   Conditions& conditions = consensus_.GetConditions();
-  conditions.can_lead = snapshots_.HasState() && !GetHost().is_stopping;
+  conditions.can_lead =
+      (snapshots_.HasState() || snapshots_.MustReplicateLog()) && !GetHost().is_stopping;
   conditions.is_disk_stalled = GetHost().is_disk_stalled;
   conditions.is_append_buffer_full = IsAppendBufferFull();
   conditions.is_disk_full = GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;

@@ -16,7 +16,11 @@ constexpr double kOverdueFactor = 1.25;
 
 // A shorter shortage ends with the node's next measurement of its memory.
 constexpr Duration kSuspensionDelay = 500ms;
+// After these times without a leader, a suspended replica replicates its log, and then applies it.
+constexpr Duration kReplicationDelay = 1s;
 constexpr Duration kMaxLeaderlessTime = 3s;
+// Suspended replicas that kept electing each other would never reach kMaxLeaderlessTime.
+constexpr Duration kReplicationInterval = 30s;
 
 // A transfer pins old pages, so it ends after this many election timeouts without any reply.
 constexpr int kFollowerTimeoutCount = 40;
@@ -88,11 +92,16 @@ ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) con
     return Urgency::kDue;
   }
   // Its replay would likewise pass through the largest state since the snapshot.
-  if (peak_state_bytes_ > state_bytes + host_.options.max_state_bytes / 32) return Urgency::kDue;
+  if (GetReplayExcessBytes() > 0) return Urgency::kDue;
   if (host_.log->IsIdle() && !state_.IsBehindInApply()) allowed_bytes /= kIdleRatioDivisor;
   // Growth of the state counts too, because compressed entries understate the work of a replay.
   allowed_bytes -= static_cast<double>(state_bytes - std::min(state_bytes, saved_state_bytes_));
   return GetLogFillRatio(allowed_bytes) >= 1 ? Urgency::kDue : Urgency::kNone;
+}
+
+uint64_t ReplicaSnapshots::GetReplayExcessBytes() const {
+  const uint64_t excess_bytes = peak_state_bytes_ - std::min(peak_state_bytes_, GetStateBytes());
+  return HasState() && excess_bytes > host_.options.max_state_bytes / 32 ? excess_bytes : 0;
 }
 
 double ReplicaSnapshots::GetLogFillRatio(double allowed_bytes) const {
@@ -103,7 +112,7 @@ double ReplicaSnapshots::GetLogFillRatio(double allowed_bytes) const {
 void ReplicaSnapshots::StartWrite() {
   pinned_log_bytes_ = log_bytes_;
   write_start_time_ = host_.loop.Now();
-  peak_state_bytes_ = pinned_state_bytes_ = GetStateBytes();
+  pinned_peak_bytes_ = pinned_state_bytes_ = GetStateBytes();
   store_.Write(DescribeAppliedState(), state_machine_.PinSnapshot());
 }
 
@@ -111,6 +120,7 @@ void ReplicaSnapshots::Tick(bool is_pinning) {
   store_.Tick();
   UpdateSuspension();
   peak_state_bytes_ = std::max(peak_state_bytes_, GetStateBytes());
+  pinned_peak_bytes_ = std::max(pinned_peak_bytes_, GetStateBytes());
   RequestSnapshotIfDue();
   if (!pending_base_ || ShouldDelayCompaction(is_pinning)) return;
   consensus_.AdoptSnapshot(pending_base_->position, pending_base_->membership);
@@ -123,11 +133,16 @@ bool ReplicaSnapshots::HasMemoryToApply() const {
          (shortage == MemoryShortage::kStateSize && !MustStopGrowing());
 }
 
-// A leader logs only what its own memory permits. A replica without which its group elects no
-// leader applies its log regardless of memory, since only a leader can free any.
+bool ReplicaSnapshots::MustReplicateLog() const {
+  return is_suspended_ && leaderless_time_ >= kReplicationDelay &&
+         host_.loop.Now() >= next_replication_time_;
+}
+
+// A leader logs only what its own memory permits. If no reachable replica has the memory for the
+// log, they apply it regardless, since only a leader with its state can free any.
 bool ReplicaSnapshots::MustStopGrowing() const {
   return state_machine_.GetMemoryShortage() == MemoryShortage::kStateSize &&
-         state_.role != Role::kLeader && leaderless_time_ < kMaxLeaderlessTime &&
+         (state_.role != Role::kLeader || is_suspended_) && leaderless_time_ < kMaxLeaderlessTime &&
          !(state_.IsVoter() && state_.GetVoters().size() == 1);
 }
 
@@ -139,6 +154,7 @@ void ReplicaSnapshots::UpdateSuspension() {
   if (is_election_blocked) leaderless_time_ += tick_interval;
   if (state_.leader != kNoNode) leaderless_time_ = {};
   shortage_time_ = MustStopGrowing() ? shortage_time_ + tick_interval : 0ns;
+  LimitSuspendedLeadership();
   const bool should_suspend = shortage_time_ >= kSuspensionDelay;
   if (should_suspend && HasSnapshotState() &&
       state_.conditions.applied_index < state_.commit_index) {
@@ -149,10 +165,32 @@ void ReplicaSnapshots::UpdateSuspension() {
     consensus_.GetConditions().needs_snapshot = is_suspended_ = true;
   } else if (!should_suspend && is_suspended_ && (store_.IsIdle() || store_.IsWriting())) {
     spdlog::info("event=replica_resumed group={}", state_.group);
+    if (state_.role != Role::kFollower) consensus_.StepDown();
     consensus_.GetConditions().needs_snapshot = is_suspended_ = false;
   }
   if (is_suspended_) consensus_.EvictCommittedEntries();
   if (HasSnapshotState() && HasEntriesToReplay()) replay_job_.Wake();
+}
+
+// The leadership ends when a majority has the log, or when the followers accept no more of it.
+void ReplicaSnapshots::LimitSuspendedLeadership() {
+  Leader* leader = consensus_.GetLeader();
+  if (!is_suspended_ || leader == nullptr) {
+    stalled_time_ = {};
+    return;
+  }
+  LogIndex match_index_sum = 0;
+  for (const Progress& follower : leader->GetReplicator().GetFollowers()) {
+    match_index_sum += follower.match_index;
+  }
+  const bool has_advanced = std::exchange(match_index_sum_, match_index_sum) != match_index_sum;
+  stalled_time_ = has_advanced ? 0ns : stalled_time_ + host_.options.tick_interval;
+  if (state_.commit_index < leader->GetTermStartIndex() && stalled_time_ < kMaxLeaderlessTime)
+    return;
+  RIDGEWAY_COVER("raft.suspended_leader_steps_down");
+  consensus_.StepDown();
+  next_replication_time_ = host_.loop.Now() + kReplicationInterval;
+  peer_contact_expiry_ = {};
 }
 
 // A follower that loses the entries it needs starts again with another snapshot. So after the
@@ -168,7 +206,8 @@ bool ReplicaSnapshots::ShouldDelayCompaction(bool is_pinning) {
 }
 
 void ReplicaSnapshots::SendTo(NodeId peer) {
-  RIDGEWAY_CHECK(HasState());
+  // A suspended replica has the state at its applied index, from which its log continues.
+  RIDGEWAY_CHECK(HasState() || is_suspended_);
   CancelObsoleteTransfers();
   sending_term_ = consensus_.GetLeader() == nullptr ? 0 : state_.term;
   senders_.erase(peer);
@@ -238,6 +277,7 @@ void ReplicaSnapshots::HandleRequest(NodeId sender, const Message& request) {
 void ReplicaSnapshots::HandleMessage(NodeId sender, const Message& message) {
   peer_contact_expiry_ = host_.loop.Now() + kOfferTimeoutCount * host_.options.election_timeout;
   if (message.type == MessageType::kSnapshotReply) {
+    if (!message.HasFlag(kRejected)) stalled_time_ = {};
     const auto transfer = senders_.find(sender);
     if (transfer != senders_.end()) transfer->second.HandleReply(message);
   } else if (message.type == MessageType::kSnapshotRequest) {
@@ -342,6 +382,7 @@ void ReplicaSnapshots::OnSnapshotWritten(const SnapshotHeader& header) {
   ++snapshot_count_;
   RestartLogCount(log_bytes_ - pinned_log_bytes_);
   saved_state_bytes_ = pinned_state_bytes_;
+  peak_state_bytes_ = pinned_peak_bytes_;
   pending_base_ = file_header_ = header;
   compaction_deadline_ = host_.loop.Now() + kMaxCompactionDelay;
 }
@@ -402,6 +443,7 @@ Status ReplicaSnapshots::Install(SnapshotImage& image) {
   // The log may have overtaken the transfer.
   if (header.position.index > conditions.applied_index) {
     RIDGEWAY_RETURN_IF_ERROR(image.GetLoader().Install());
+    if (is_suspended_ && state_.role != Role::kFollower) consensus_.StepDown();
     conditions.applied_index = header.position.index;
     conditions.needs_snapshot = is_suspended_ = false;
   }

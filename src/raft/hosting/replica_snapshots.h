@@ -17,7 +17,8 @@ namespace ridgeway::raft {
 // replays the committed entries that follow the snapshot.
 //
 // A follower whose state has outgrown its node is suspended: it stores and acknowledges entries
-// without applying them, until it has the memory to replay them or a snapshot fits.
+// without applying them, until it has the memory to replay them or a snapshot fits. If its log
+// blocks all elections, it leads until a majority has that log, and serves nothing meanwhile.
 class ReplicaSnapshots final : private SnapshotStore::Handler {
  public:
   // Runs `on_changed` after each change to the consensus state.
@@ -29,6 +30,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
 
   bool IsLoading() const { return store_.IsLoading() || (HasSnapshotState() && !HasState()); }
   bool IsSuspended() const { return is_suspended_; }
+  bool MustReplicateLog() const;  // It is suspended, and must campaign nevertheless.
   bool HasMemoryToApply() const;
   bool IsWriting() const { return store_.IsWriting(); }
   uint64_t GetStateBytes() const { return state_machine_.EstimateSnapshotBytes(); }
@@ -38,6 +40,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
 
   // See GroupStatus.
   uint64_t GetRefusedStateBytes() const;
+  uint64_t GetReplayExcessBytes() const;
 
   uint64_t GetSnapshotCount() const { return snapshot_count_; }
 
@@ -93,6 +96,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
 
   bool MustStopGrowing() const;
   void UpdateSuspension();
+  void LimitSuspendedLeadership();
 
   void RequestSnapshotIfDue();
   void HandleRequest(NodeId sender, const Message& request);
@@ -128,13 +132,18 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   // Sums of ticks, so that a pause of the process does not count.
   Duration shortage_time_{};
   Duration leaderless_time_{};
+  Duration stalled_time_{};  // Since a follower of this suspended leader last made progress.
+  LogIndex match_index_sum_ = 0;
   TimePoint peer_contact_expiry_;
+  TimePoint next_replication_time_;  // Until then, MustReplicateLog is false.
 
   uint64_t log_bytes_ = 0;           // Applied since the last snapshot.
   uint64_t pinned_log_bytes_ = 0;    // The part that the snapshot being written covers.
   uint64_t saved_state_bytes_ = 0;   // EstimateSnapshotBytes at the last snapshot.
   uint64_t pinned_state_bytes_ = 0;  // The same for the snapshot that is being written.
-  uint64_t peak_state_bytes_ = 0;    // The maximum since then.
+  // The maxima since each of these two snapshots.
+  uint64_t peak_state_bytes_ = 0;
+  uint64_t pinned_peak_bytes_ = 0;
   double threshold_factor_ = 1;
   TimePoint write_start_time_;
   TimePoint next_write_time_;

@@ -1,6 +1,8 @@
 // A follower stays within its memory limit, whatever its leader accepts.
 
 #include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/large_files.h"
 
@@ -136,6 +138,57 @@ TEST_F(FollowerMemoryTest, OutgrownFollowerWithTheLongestLogLeads) {
   EXPECT_EQ(test_.Lookup("/b/0"), ErrorCode::kNotFound);
   EXPECT_EQ(test_.Wait(test_.StartRemoveTree("/b")), ErrorCode::kOk);
   test_.cluster().StartNode(leader_index);
+}
+
+TEST_F(FollowerMemoryTest, OutgrownFollowerReplicatesTheLongestLogWithinItsLimit) {
+  OutgrowFollower();
+  const size_t leader_index = test_.GetLeaderIndex(kFirstShard);
+  size_t other_index = 0;
+  VisitReplicas(test_.cluster(), [&](size_t index, raft::Group& group, const Replica& replica) {
+    if (replica.state().shard() == kFirstShard && !group.IsLeader() && index != follower_index_) {
+      other_index = index;
+    }
+  });
+  test_.cluster().GetMachine(other_index).Kill();
+  ASSERT_EQ(test_.Wait(test_.StartDelete("/b/0")), ErrorCode::kOk);
+  test_.cluster().GetMachine(leader_index).Kill();
+  test_.cluster().StartNode(other_index);
+  ExpectLimitHoldsFor(8s);
+  EXPECT_EQ(test_.GetLeaderIndex(kFirstShard), other_index);
+  EXPECT_EQ(test_.Lookup("/b/0"), ErrorCode::kNotFound);
+  RemoveGrowth();
+  test_.cluster().StartNode(leader_index);
+}
+
+TEST_F(FollowerMemoryTest, StatusWarnsOfAnOutgrownFollower) {
+  const auto has_warning = [](const pb::StatusReply& status) {
+    return testing::Value(status.warnings(),
+                          testing::Contains(testing::HasSubstr("for lack of memory")));
+  };
+  OutgrowFollower();
+  EXPECT_TRUE(test_.cluster().WaitForStatus(has_warning, 5s));
+  RemoveGrowth();
+  EXPECT_TRUE(test_.cluster().WaitForStatus(std::not_fn(has_warning), 5s));
+}
+
+// A known issue: only a snapshot that the follower can load replaces its log.
+TEST_F(FollowerMemoryTest, OutgrownFollowerCompactsItsLog) {
+  OutgrowFollower();
+  const auto get_status = [&] {
+    const auto groups =
+        test_.cluster().FindMember(follower_index_)->replicas().host().GetGroupStatuses();
+    return *std::ranges::find(groups, kFirstShard, &raft::GroupStatus::group);
+  };
+  const LogIndex previous_commit_index = get_status().commit_index;
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_EQ(test_.Wait(test_.StartDelete("/missing")), ErrorCode::kNotFound);
+  }
+  test_.simulator().RunFor(5s);
+  ASSERT_TRUE(get_status().is_suspended);
+  ASSERT_GE(get_status().commit_index, previous_commit_index + 1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(get_status().snapshot_index, previous_commit_index),
+                          "snapshot_index");
+  RemoveGrowth();
 }
 
 TEST_F(FollowerMemoryTest, UpdatesDuringASnapshotStayWithinTheLimit) {

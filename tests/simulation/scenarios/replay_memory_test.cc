@@ -1,5 +1,7 @@
 // The logs of several shards each hold a large tree and its removal, and are replayed together.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/trash_fixture.h"
 
 namespace ridgeway::simulation {
@@ -25,6 +27,7 @@ class ReplayMemoryTest : protected ReplaySettings, public TrashTest {
 
   void WriteAndRemoveTree(const std::string& path) {
     ASSERT_EQ(CreateLargeFiles(path, 1200), 0);
+    removed_bytes_ = test_.FindLeaderState(kFirstShard)->GetBytes();
     ASSERT_EQ(test_.Wait(test_.StartRemoveTree(path)), kOk);
     test_.simulator().RunFor(5s);
   }
@@ -37,10 +40,27 @@ class ReplayMemoryTest : protected ReplaySettings, public TrashTest {
     return indexes;
   }
 
+  // Returns the largest sum of the states of one node.
+  uint64_t MeasurePeakBytes(Duration duration) {
+    uint64_t peak_bytes = 0;
+    test_.simulator().RunUntil(
+        [&] {
+          std::array<uint64_t, Scenario::kShardCount> sums{};
+          VisitReplicas(test_.cluster(), [&](size_t index, raft::Group&, const Replica& replica) {
+            peak_bytes = std::max(peak_bytes, sums.at(index) += replica.state().GetBytes());
+          });
+          return false;
+        },
+        duration);
+    return peak_bytes;
+  }
+
   void RestartNodes(const std::vector<size_t>& indexes = {0, 1, 2, 3, 4, 5}) {
     for (const size_t index : indexes) test_.cluster().GetMachine(index).Kill();
     for (const size_t index : indexes) test_.cluster().StartNode(index);
   }
+
+  uint64_t removed_bytes_ = 0;  // By the last call of WriteAndRemoveTree.
 };
 
 TEST_F(ReplayMemoryTest, SuspendedReplaysPurgeNothing) {
@@ -98,6 +118,53 @@ TEST_F(ReplayMemoryTest, RestartDoesNotReplayARemovedTree) {
     return is_large;
   };
   EXPECT_FALSE(test_.simulator().RunUntil(has_large_state, 5s));
+}
+
+TEST_F(ReplayMemoryTest, RemovedTreeKeepsItsMemoryUntilTheSnapshot) {
+  limit_bytes = 2 * kLimitBytes;
+  max_state_bytes = limit_bytes / 10 * 9;
+  RestartNodes();
+  const auto lock_devices = [&](bool is_locked) {
+    for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+      test_.cluster().GetMachine(index).GetDisk().GetConditions().is_device_locked = is_locked;
+    }
+  };
+  ASSERT_TRUE(test_.cluster().WaitUntilSettled());
+  ClusterMember& node = *test_.cluster().FindMember(ListNodesOfFirstShard()[0]);
+  test_.MkdirOnShard("/other", node.replicas().members().rbegin()->first);
+  lock_devices(true);
+  WriteAndRemoveTree("/tree");
+  const auto create_file = [&](int index) {
+    CreateOptions options;
+    while (options.locations.size() < 1000) {
+      options.locations.push_back({1, test_.simulator().GetRandom().Generate()});
+    }
+    test_.simulator().RunFor(50ms);
+    return test_.Wait(test_.StartOnLoop([&](AsyncClient& client, auto done) {
+      client.Create(fmt::format("/other/{}", index), options,
+                    [done](const Result<Entry>& entry) { done(entry.code()); });
+    }));
+  };
+  constexpr int kFileCount = 180;
+  int index = 0;
+  while (index < kFileCount && create_file(index) == kOk) ++index;
+
+  // A restart may replay the other shard's log first.
+  EXPECT_LE(MeasurePeakBytes(1s) + removed_bytes_, limit_bytes);
+  lock_devices(false);
+  while (++index < kFileCount) ASSERT_EQ(create_file(index), kOk);
+}
+
+// A known issue: nothing reserved the memory for this replay, as with a log of an earlier release.
+TEST_F(ReplayMemoryTest, ReplayThatFitsNoReplicaStaysWithinTheLimit) {
+  test_.Create("/file");
+  WriteAndRemoveTree("/tree");
+  limit_bytes = kLimitBytes;
+  RestartNodes();
+  const uint64_t peak_bytes = MeasurePeakBytes(15s);
+  EXPECT_NE(test_.FindLeaderState(kFirstShard), nullptr);
+  EXPECT_EQ(test_.Lookup("/file"), kOk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(peak_bytes, kLimitBytes), "peak_bytes");
 }
 
 }  // namespace
