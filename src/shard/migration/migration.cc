@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/coverage.h"
+#include "namespace/quota.h"
 #include "shard/migration/inline_entries.h"
 
 namespace ridgeway {
@@ -181,6 +182,7 @@ void Migration::StreamChunks() {
       size_t entry_count = 0;
       reader_->Read([&](const EntryKey& key, const StoredEntry& entry) {
         batch.Add(key, entry);
+        copied_usage_ += Usage::FromEntry(entry.attributes);
         return ++entry_count < kChunkEntryCount && batch.GetSizeBytes() < kChunkBytes;
       });
       chunk.set_entries(batch.Finish());
@@ -250,6 +252,21 @@ void Migration::RecordHandover(const Partition& partition) {
     handover_->set_fence_end_time_us(std::chrono::ceil<std::chrono::seconds>(end_time) / 1us);
   }
   handover_->set_effect_count(partition.outgoing.effect_count);
+  if (!partition.quota || partition.quota->is_exact()) return;
+  if (is_inline_) {
+    copied_usage_ =
+        CountUsage(context_.state.name_space.tree(), {partition.directory_key, partition.range})
+            .value_or(Usage());
+  }
+  copied_usage_.CopyTo(*handover_->mutable_counted_usage());
+}
+
+pb::Partition Migration::DescribePartition(const Partition& partition) const {
+  pb::Partition prepared = partition.ToProtoWithoutBoundaries(destination_);
+  if (partition.quota && !partition.quota->is_exact()) {
+    copied_usage_.CopyTo(*prepared.mutable_counted_usage());
+  }
+  return prepared;
 }
 
 void Migration::SendInline(const Partition& partition) {
@@ -262,7 +279,7 @@ void Migration::SendInline(const Partition& partition) {
   pb::ImportIntent& staged = *request.mutable_command()->mutable_prepare()->mutable_staged();
   staged.set_inline_entries(*std::move(entries));
   *staged.mutable_boundary_changes() = DiffBoundaries({}, partition.boundaries);
-  *staged.mutable_prepared() = partition.ToProtoWithoutBoundaries(destination_);
+  *staged.mutable_prepared() = DescribePartition(partition);
   staged.set_version_clock(name_space.version_clock());
   staged.set_id_base(name_space.id_base());
   *staged.mutable_garbage_settings() = name_space.store().garbage_queue().header().settings();
@@ -276,7 +293,7 @@ void Migration::SendLastChunk(const Partition& partition) {
   pb::ImportChunk chunk;
   chunk.set_effects(std::move(effects_));
   *chunk.mutable_boundary_changes() = boundaries_.PopChanges(kChunkBytes);
-  *chunk.mutable_prepare() = partition.ToProtoWithoutBoundaries(destination_);
+  *chunk.mutable_prepare() = DescribePartition(partition);
   chunk.set_version_clock(context_.state.name_space.version_clock());
   chunk.set_id_base(context_.state.name_space.id_base());
   *chunk.mutable_garbage_settings() =

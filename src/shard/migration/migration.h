@@ -57,6 +57,7 @@ class Migration final : public Preparation {
   void StartHoldTimer();
   void ThrottleWrites(uint64_t memory_limit_bytes);
   void RecordHandover(const Partition& partition);
+  pb::Partition DescribePartition(const Partition& partition) const;
   void SendInline(const Partition& partition);
   void SendLastChunk(const Partition& partition);
   void OnChunkProgress(const Status& status);
@@ -72,6 +73,7 @@ class Migration final : public Preparation {
   bool is_inline_ = false;
   std::unique_ptr<ChunkSender> sender_;  // Set after step 1.
   std::optional<SubtreeReader> reader_;
+  Usage copied_usage_;  // Without the effects.
   std::string effects_;
   std::deque<std::string> effect_chunks_;
   uint64_t queued_effect_bytes_ = 0;  // In `effect_chunks_`.

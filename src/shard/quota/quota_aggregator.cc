@@ -44,9 +44,13 @@ pb::QuotaRestriction QuotaAggregator::restriction() const {
 QuotaAggregator::ShardUsageList QuotaAggregator::SaveUsages() const {
   ShardUsageList usages;
   for (const auto& [shard, member] : members_) {
-    if (member.reply.partition_count() == 0) continue;
+    if (member.IsEmpty()) continue;
     pb::ShardUsage& usage = *usages.Add();
     usage.set_shard(shard);
+    if (member.base_checksum != member.reply.tiling_checksum()) {
+      usage.set_base_checksum(member.base_checksum);
+    }
+    *usage.mutable_reply()->mutable_handovers() = member.reply.handovers();
     usage.mutable_reply()->set_partition_count(member.reply.partition_count());
     usage.mutable_reply()->set_tiling_checksum(member.reply.tiling_checksum());
     *usage.mutable_reply()->mutable_usage() = member.reply.usage();
@@ -56,7 +60,10 @@ QuotaAggregator::ShardUsageList QuotaAggregator::SaveUsages() const {
 
 void QuotaAggregator::RestoreUsages(const ShardUsageList& usages) {
   for (const pb::ShardUsage& usage : usages) {
-    members_[usage.shard()].reply = usage.reply();
+    members_[usage.shard()] = {.reply = usage.reply(),
+                               .base_checksum = usage.has_base_checksum()
+                                                    ? usage.base_checksum()
+                                                    : usage.reply().tiling_checksum()};
     usage_ += Usage::FromProto(usage.reply().usage());
   }
   latest_usage_ = usage_;
@@ -99,9 +106,52 @@ void QuotaAggregator::FinishPoll(ShardId shard, const pb::QuotaPollReply* reply)
     return;
   }
   member = {.reply = *reply,
+            .base_checksum = member.base_checksum,
             .replied_round = round,
             .has_transfers = reply->transfer_version() != member.reply.transfer_version()};
-  if (reply->partition_count() == 0) members_.erase(shard);
+  if (member.IsEmpty()) members_.erase(shard);
+}
+
+// Applies each handover that only one of its shards has reported to the outdated reply of the
+// other, if the replies then have each partition once. Returns true if so.
+bool QuotaAggregator::ApplyHandovers() {
+  struct Correction {
+    Usage usage;
+    uint64_t checksum = 0;
+  };
+  const auto is_outdated = [this](ShardId shard) {
+    const auto member = members_.find(shard);
+    return member == members_.end() || member->second.replied_round != round_;
+  };
+  std::map<ShardId, Correction> corrections;
+  uint64_t surplus_checksum = -ComputeTilingChecksum(directory_id_);
+  uint64_t corrected_checksum = 0;
+  for (const auto& [shard, member] : members_) {
+    surplus_checksum += member.reply.tiling_checksum();
+    // The two reports of one handover cancel.
+    for (const pb::Handover& handover : member.reply.handovers()) {
+      const ShardId target =
+          is_outdated(handover.source()) ? handover.source() : handover.destination();
+      if (!is_outdated(target)) continue;
+      corrections[target].usage += Usage::FromProto(handover.usage_change());
+      corrections[target].checksum += handover.checksum_change();
+      corrected_checksum += handover.checksum_change();
+    }
+  }
+  if (surplus_checksum == 0 || surplus_checksum != corrected_checksum) return false;
+  for (const auto& [shard, correction] : corrections) {
+    if (correction.checksum == 0) continue;
+    Member& member = members_[shard];
+    pb::QuotaPollReply& reply = member.reply;
+    // The partition may have grown between the reply and the handover.
+    const Usage usage = Usage::FromProto(reply.usage()) - correction.usage;
+    Usage{std::max<int64_t>(usage.entry_count, 0), std::max<Usage::Bytes>(usage.size_bytes, 0)}
+        .CopyTo(*reply.mutable_usage());
+    reply.set_tiling_checksum(reply.tiling_checksum() - correction.checksum);
+    reply.set_partition_count(std::max(reply.partition_count(), 1U));
+    if (reply.tiling_checksum() == 0) member = {.pending_round = member.pending_round};
+  }
+  return true;
 }
 
 void QuotaAggregator::DropObsoleteReplies() {
@@ -121,6 +171,7 @@ void QuotaAggregator::DropObsoleteReplies() {
 }
 
 bool QuotaAggregator::SumReplies(TimePoint now) {
+  const bool has_applied_handovers = ApplyHandovers();
   DropObsoleteReplies();
   const uint64_t previous_checksum =
       std::exchange(missing_checksum_, ComputeTilingChecksum(directory_id_));
@@ -141,11 +192,16 @@ bool QuotaAggregator::SumReplies(TimePoint now) {
   // One more round tells whether a partition only moved between two replies.
   if (previous_checksum == 0) first_search_round_ = round_ + 2;
   if (missing_checksum_ == 0) {
+    for (auto& [shard, member] : members_) {
+      member.base_checksum = member.reply.tiling_checksum();
+      member.reply.clear_handovers();
+    }
     std::erase_if(members_, [](const auto& member) {
       return member.second.reply.partition_count() == 0 && member.second.pending_round == 0;
     });
   }
-  return UpdateRestriction(now) || (missing_checksum_ != 0 && round_ < first_search_round_);
+  return UpdateRestriction(now) || has_applied_handovers ||
+         (missing_checksum_ != 0 && round_ < first_search_round_);
 }
 
 void QuotaAggregator::VerifySum(bool is_consistent) {

@@ -49,8 +49,12 @@ class QuotaAggregator {
   // may have left a silent shard, it sometimes searches the shards up to `shard_count`.
   std::vector<ShardId> StartRound(ShardId shard_count, TimePoint now);
 
-  // `reply` is null if the shard did not answer. Its previous reply then stays in the sum, unless
-  // other shards report all its partitions.
+  // For the pending poll of `shard`.
+  uint64_t GetBaseChecksum(ShardId shard) const { return members_.at(shard).base_checksum; }
+
+  // `reply` is null if the shard did not answer. Its previous reply then stays in the sum,
+  // corrected by the handovers that other shards report, unless those shards report all its
+  // partitions.
   void FinishPoll(ShardId shard, const pb::QuotaPollReply* reply);
 
   // Updates the usage and the restriction. Returns true if the next round should start at once.
@@ -63,10 +67,13 @@ class QuotaAggregator {
  private:
   struct Member {
     pb::QuotaPollReply reply;
+    uint64_t base_checksum = 0;  // See pb::QuotaPoll.
     uint64_t replied_round = 0;
     uint64_t pending_round = 0;  // 0 without a pending poll.
     bool has_transfers = false;  // Since its previous reply.
     bool is_silent = false;
+
+    bool IsEmpty() const { return reply.partition_count() == 0 && reply.handovers().empty(); }
   };
 
   struct RoundSum {
@@ -75,6 +82,7 @@ class QuotaAggregator {
   };
 
   bool HasSilentOwner() const;
+  bool ApplyHandovers();
   void DropObsoleteReplies();
   void VerifySum(bool is_consistent);
   bool UpdateRestriction(TimePoint now);

@@ -154,6 +154,7 @@ void QuotaMonitor::SendPoll(const QuotaPointer& quota, const Partition& partitio
   *request.mutable_quota_poll()->mutable_restriction() = quota->aggregator.restriction();
   request.mutable_quota_poll()->set_pauses_transfers(
       quota->aggregator.NeedsTransferPause(/*has_reader=*/!quota->readers.empty()));
+  request.mutable_quota_poll()->set_base_checksum(quota->aggregator.GetBaseChecksum(shard));
   ++pending_poll_count_;
   ++context_.metrics.quota_poll_count;
   caller_.Call(shard, request, kPollTimeout,

@@ -116,7 +116,8 @@ void QuotaService::ServePoll(const pb::QuotaPoll& poll, ShardReplyCallback respo
       poll.path(), [&](const Partition&) { has_partition = true; });
   if (!has_partition) {
     pb::ShardReply reply;
-    reply.mutable_quota_poll();
+    context_.state.handovers.AddHandovers(poll, context_.state.intents,
+                                          *reply.mutable_quota_poll());
     return respond(reply);
   }
   restrictions_.HandlePoll(poll, [this, poll, respond = std::move(respond)]() mutable {

@@ -63,15 +63,19 @@ pb::ShardReply UsageReporter::SumPartitions(const pb::QuotaPoll& poll) {
   pb::QuotaPollReply& sum = *reply.mutable_quota_poll();
   sum.set_is_exact(HaveRestriction(partitions, path, poll.restriction()));
   Usage usage;
+  bool has_estimate = false;
   partitions.VisitBelow(path, [&](const Partition& partition) {
     if (partition.quota) usage += Usage::FromProto(partition.quota->usage());
+    has_estimate |= partition.quota && !partition.quota->is_exact();
     sum.set_partition_count(sum.partition_count() + 1);
     // The destination of a held partition may have received an earlier restriction.
     sum.set_is_exact(sum.is_exact() && partition.quota && partition.quota->is_exact() &&
                      !partition.outgoing.held);
     sum.set_tiling_checksum(sum.tiling_checksum() + ComputeTilingChecksum(partition));
   });
+  if (has_estimate) usage += context_.state.handovers.GetUncountedUsage(path);
   usage.CopyTo(*sum.mutable_usage());
+  context_.state.handovers.AddHandovers(poll, context_.state.intents, sum);
   context_.state.intents.VisitLocks(
       path, LockScope::kSubtree, [&](const pb::Intent& intent, std::string_view) {
         const pb::DestinationIntent& destination = intent.destination();

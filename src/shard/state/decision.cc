@@ -43,6 +43,8 @@ bool DecideMigration(ShardState& state, const pb::Route& migration, const pb::De
     return false;
   }
   const Partition moved = state.name_space.ExtractPartition(*partition);
+  state.handovers.RecordHandover(moved, state.shard(), migration.shard(), /*is_import=*/false,
+                                 decide.counted_usage());
   state.name_space.store().AddGarbage(GarbageKind::kMigrated, {moved.directory_key, moved.range});
   state.name_space.forwardings()[moved.directory_id].Assign(
       {moved.range, migration.shard(), moved.version + 1});

@@ -141,6 +141,9 @@ CommandResult ApplyQuotaCommand(ShardState& state, const pb::QuotaCommand& comma
   for (const pb::UsageCorrection& correction : command.corrections()) {
     ApplyCorrection(partitions, correction);
   }
+  if (!command.corrections().empty() && command.corrections(0).has_difference()) {
+    state.handovers.ClearUncountedUsage();
+  }
   if (command.has_shard_usages()) ApplyShardUsages(partitions, command.shard_usages());
   Partition* const cleared = partitions.FindByDirectory(command.cleared_directory_id(), 0);
   if (cleared != nullptr && cleared->quota && !HasLimit(cleared->quota->limits())) {

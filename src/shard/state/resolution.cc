@@ -63,7 +63,7 @@ void CommitDestination(Namespace& name_space, const pb::DestinationIntent& desti
   name_space.AdoptChildren(*slot.parent.partition, directory.children_key);
 }
 
-void CommitImport(ShardState& state, const pb::ImportIntent& staged) {
+void CommitImport(ShardState& state, ShardId source, const pb::ImportIntent& staged) {
   Namespace& name_space = state.name_space;
   RIDGEWAY_CHECK(staged.has_prepared());
   if (staged.has_inline_entries()) {
@@ -75,6 +75,8 @@ void CommitImport(ShardState& state, const pb::ImportIntent& staged) {
   Partition partition = Partition::FromProto(staged.prepared());
   ApplyBoundaryChanges(staged.boundary_changes(), partition.boundaries);
   partition.outgoing = {};
+  state.handovers.RecordHandover(partition, source, state.shard(), /*is_import=*/true,
+                                 staged.prepared().counted_usage());
   name_space.RemoveForwarding(partition.directory_id, partition.range, UINT64_MAX);
   name_space.ObserveVersion(staged.version_clock());
   const uint64_t version = partition.version + 1;
@@ -93,7 +95,8 @@ void CommitIntent(ShardState& state, const pb::Intent& intent) {
   if (intent.has_source()) return CommitSource(name_space, intent.source());
   if (intent.has_destination())
     return CommitDestination(name_space, intent.destination(), queues_garbage);
-  if (intent.has_staged()) return CommitImport(state, intent.staged());
+  if (intent.has_staged())
+    return CommitImport(state, intent.transaction().coordinator(), intent.staged());
   if (DestroysPartitions(&intent))
     return DestroyPartitions(name_space, intent.subtree().prefix(), queues_garbage);
   if (intent.subtree().action() == pb::SubtreeIntent::RENAME) {

@@ -7,6 +7,7 @@
 #include "namespace/repartition.h"
 #include "protocol/shard.pb.h"
 #include "shard/state/fence_table.h"
+#include "shard/state/handover_log.h"
 #include "shard/state/intent_table.h"
 #include "shard/state/retry_table.h"
 
@@ -48,6 +49,7 @@ struct ShardState {
   RetryTable retries;
   FenceTable fences;
   IntentTable intents;
+  HandoverLog handovers;
   std::map<uint64_t, pb::Transaction> transactions;  // Those that this shard coordinates.
   uint64_t last_intent_id = 0;
   uint64_t last_transaction_number = 0;

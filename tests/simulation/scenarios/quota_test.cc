@@ -2,7 +2,6 @@
 // usage of every partition with its entries.
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "shard/quota/usage_reporter.h"
 #include "simulation/scenarios/scenario.h"
@@ -424,23 +423,42 @@ TEST_F(QuotaTest, PartitionIsCountedOnceAfterItsFormerShardFallsSilent) {
   test_.UnblockCalls();
 }
 
-TEST_F(QuotaTest, SumThatRepeatsAPartitionRefusesOnlyAsRetryable) {
-  test_.MkdirOnShard("/team/kept", 2);
-  test_.CreateFiles("/team/a", 60);
-  ASSERT_EQ(SetQuota("/team", {.entry_count = 100}), kOk);
-  const Future migration = test_.StartMigrate("/team/a", 5);
+// The silent shard, whether the directory is a boundary before its migration, and its file count.
+class QuotaHandoverTest : public QuotaTest,
+                          public testing::WithParamInterface<std::tuple<ShardId, bool, int>> {};
+
+TEST_P(QuotaHandoverTest, MovedEntriesCountOnceWhileAShardIsSilent) {
+  const auto [silent_shard, is_boundary, file_count] = GetParam();
+  is_boundary ? test_.MkdirOnShard("/team/a/moved", 2) : test_.Mkdir("/team/a/moved");
+  test_.CreateFiles("/team/a/moved", file_count);
+  const uint64_t entry_count = file_count + 5;
+  ASSERT_EQ(SetQuota("/team", {.entry_count = entry_count + 31}), kOk);
+  const Future migration = test_.StartMigrate("/team/a/moved", 5);
   test_.WaitForState(
       5, [](const ShardState& state) { return state.name_space.partitions().size() > 0; });
-  test_.BlockCallsTo(2);
-  test_.simulator().RunFor(2 * kEnforcementDelay);
-  const ErrorCode code = Create("/team/a/new");
-  EXPECT_TRUE(code == kOk || code == kUnavailable);
-  // A known issue: the create does not need the silent shard.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, kOk), "code");
+  test_.BlockCallsTo(silent_shard);
+  for (int index = 0; index < 30; ++index) {
+    EXPECT_EQ(Create(fmt::format("/team/b/c/{}", index)), kOk) << index;
+    test_.simulator().RunFor(100ms);
+  }
+  EXPECT_EQ(GetQuota("/team").value_or(Quota()).entry_count, entry_count + 30);
+
+  Machine& leader = test_.GetLeaderMachine(1);
+  leader.Pause();
+  test_.simulator().RunFor(2s);
+  leader.Resume();
+  WaitForEnforcement();
+  EXPECT_EQ(Create("/team/last"), kOk);
+  WaitForEnforcement();
+  EXPECT_EQ(Create("/team/b/c/refused"), kQuotaExceeded);
   test_.UnblockCalls();
   WaitForEnforcement();
-  EXPECT_EQ(Create("/team/a/later"), kOk);
+  EXPECT_EQ(GetExactEntryCount("/team"), entry_count + 31);
 }
+
+INSTANTIATE_TEST_SUITE_P(SourceOrDestination, QuotaHandoverTest,
+                         testing::Combine(testing::Values(2, 5), testing::Bool(),
+                                          testing::Values(60, 600)));
 
 TEST_F(QuotaTest, ChangeReturnsItsQuotaWhileTheDirectoryMigrates) {
   ASSERT_EQ(SetQuota("/team", {.entry_count = 100}), kOk);

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
-#include "client/control.h"
 #include "shard/load/fragment_planner.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -227,15 +226,7 @@ TEST_F(TransactionProgressTest, MigrationEndsWithSlowDisks) {
   ShardId destination = 3;
   for (const Duration latency : {300ms, 1200ms}) {
     SetDiskLatency(latency);
-    pb::ControlRequest request;
-    request.mutable_migrate()->set_path("/project/b");
-    request.mutable_migrate()->set_destination(++destination);
-    // The commits of a command without any retry take about 50 syncs in sequence.
-    const Future migration = test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
-      SendControlRequest(client, request, 120 * latency,
-                         [done](const auto& reply) { done(reply.code()); });
-    });
-    EXPECT_EQ(test_.Wait(migration), kOk) << latency / 1ms;
+    EXPECT_EQ(test_.Wait(test_.StartMigrate("/project/b", ++destination)), kOk) << latency / 1ms;
   }
   SetDiskLatency(1ms);
 }
