@@ -10,8 +10,7 @@ Found by the second history tester, a model.
 
 **Test.** `QuotaTest.PartitionIsCountedOnceAfterItsFormerShardFallsSilent`.
 
-**Cost.** Each quota with a silent shard polls all shards every 8 s. If that shard keeps another partition, the moved one counts
-twice in the estimate until it returns.
+**Cost.** Each quota with a silent shard polls all shards every 8 s.
 
-A tester of the fix, a model, got `quota_exceeded` at 602 of 1,000 entries that way. Such a refusal is now `unavailable`. That it refuses at all is
-open (`SumThatRepeatsAPartitionRefusesOnlyAsRetryable`): an exact sum needs the usage of each partition in every poll.
+A tester of the fix, a model, got `quota_exceeded` at 602 of 1,000 entries when the silent shard kept another partition. That is
+[a bug of its own](bug-quota-miscounts-handover.md).
