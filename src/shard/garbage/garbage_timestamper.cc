@@ -13,12 +13,19 @@ const pb::GarbageTimestamp& GetLastTimestamp(const pb::GarbageQueueHeader& heade
                                      : *header.timestamps().rbegin();
 }
 
+bool NeedsUnrecordedReleaseTime(const GarbageQueue& queue) {
+  return queue.header().settings().version() > 0 && !queue.has_unrecorded_release_time();
+}
+
 }  // namespace
 
 void GarbageTimestamper::ScheduleTimestamp() {
-  const pb::GarbageQueueHeader& header = context_.state.name_space.store().garbage_queue().header();
-  if (header.settings().delay_s() > 0 && !timer_.IsRunning() && !is_proposed_ &&
-      header.next_sequence() > GetLastTimestamp(header).end_sequence()) {
+  const GarbageQueue& queue = context_.state.name_space.store().garbage_queue();
+  const pb::GarbageQueueHeader& header = queue.header();
+  if (timer_.IsRunning() || is_proposed_) return;
+  if (NeedsUnrecordedReleaseTime(queue) ||
+      (header.settings().delay_s() > 0 &&
+       header.next_sequence() > GetLastTimestamp(header).end_sequence())) {
     timer_.Start(kMinInterval, [this] { ProposeTimestamp(); });
   }
 }
@@ -26,10 +33,7 @@ void GarbageTimestamper::ScheduleTimestamp() {
 void GarbageTimestamper::DateUnrecordedLocations() {
   const GarbageQueue& queue = context_.state.name_space.store().garbage_queue();
   const ClusterTime& time = context_.node.time;
-  if (is_proposed_ || queue.header().settings().version() == 0 ||
-      queue.has_unrecorded_release_time() || !time.IsSynchronized()) {
-    return;
-  }
+  if (is_proposed_ || !NeedsUnrecordedReleaseTime(queue) || !time.IsSynchronized()) return;
   // After a restart of all nodes, the issue time may omit the time for which they were down.
   const TimePoint now = context_.loop.Now();
   pb::ShardCommand command;
