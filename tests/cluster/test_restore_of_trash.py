@@ -61,3 +61,19 @@ def test_merge_adds_older_trees_while_memory_is_plentiful(create_cluster, tmp_pa
     for name in ("newer", "both"):
         target.run("restore", tmp_path / name, "--merge")
     assert len(ridgeway.Client(target.config_path, timeout=60).list_trash()) == 2
+
+
+def test_quota_of_the_root_does_not_count_the_restored_trash(create_cluster, tmp_path):
+    source, target = create_cluster(node_count=1), create_cluster(node_count=1)
+    with ridgeway.Client(source.config_path, timeout=60) as client:
+        for path in ("/removed", "/live"):
+            client.mkdir(path)
+            client.create_many([(f"{path}/{index}", 0, []) for index in range(60)])
+        client.remove_tree("/removed")
+        client.set_quota("/", entries=100)
+    source.run("backup", tmp_path / "backup")
+    target.run("restore", tmp_path / "backup")
+    with ridgeway.Client(target.config_path, timeout=60) as client:
+        assert [tree.path for tree in client.list_trash()] == ["/removed"]
+        assert client.get_quota("/")
+        client.create("/live/next")

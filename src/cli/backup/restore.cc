@@ -124,24 +124,37 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
     if (code == ErrorCode::kOutcomeUnknown) has_unknown_outcome = true;
     if (!exists) trash.AddMissingFile(record.path);
   };
-  Status skipped_entry_status;  // With --keep-going.
+  Status skipped_entry_status;         // With --keep-going.
+  std::vector<pb::Quota> root_quotas;  // Set last, since it would count the staged trash.
   const auto import_scope = [&](const RestoreScope& partial_scope) -> Status {
     RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, partial_scope));
     MissingEntrySource missing_entries(*source, locations);
     RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, missing_entries, options));
     if (summary.has_stopped_early) return summary.status;
     if (skipped_entry_status.ok()) skipped_entry_status = summary.status;
-    Status status = RestoreQuotas(session, source->GetQuotas());
+    std::vector<pb::Quota> quotas;
+    for (pb::Quota& quota : source->GetQuotas()) {
+      (IsRootPath(quota.path()) ? root_quotas : quotas).push_back(std::move(quota));
+    }
+    Status status = RestoreQuotas(session, quotas);
     // --keep-going has reported the file that is in the way of a quota's directory.
     if (summary.status.ok() || status.code() != ErrorCode::kNotDirectory) return status;
     PrintMessage(status.ToString());
     return Status();
   };
   RIDGEWAY_RETURN_IF_ERROR(import_scope({.path = scope.path, .destination = scope.destination}));
-  RIDGEWAY_RETURN_IF_ERROR(trash.RestoreTrees(session, [&](std::set<std::string> ids) {
+  const Status trash_status = trash.RestoreTrees(session, [&](std::set<std::string> ids) {
     return import_scope(
         {.trash_staging_path = scope.trash_staging_path, .selected_tree_ids = std::move(ids)});
-  }));
+  });
+  if (!trash_status.ok() && !root_quotas.empty()) {
+    PrintMessage(fmt::format(
+        "warning: the backup's quota of / ({}) is set only after the trash; if you give the trash "
+        "up, set it with 'ridgeway quota set'",
+        root_quotas.front().limits().ShortDebugString()));
+  }
+  RIDGEWAY_RETURN_IF_ERROR(trash_status);
+  RIDGEWAY_RETURN_IF_ERROR(RestoreQuotas(session, root_quotas));
   return skipped_entry_status;
 }
 
