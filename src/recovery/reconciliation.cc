@@ -27,6 +27,12 @@ bool HasUnraisedVersions(const pb::ShardInventory& inventory) {
   return inventory.recovery().is_offline() && inventory.recovery().version_increment() > 0;
 }
 
+bool IsEmptyPartition(const pb::ShardInventory& inventory, const pb::Route& route) {
+  return std::ranges::any_of(inventory.empty_partitions(), [&](const pb::Route& empty) {
+    return empty.directory_id() == route.directory_id() && empty.first_hash() == route.first_hash();
+  });
+}
+
 // Each round reads the inventories of all shards, and executes the first plan that has a repair. So
 // no plan depends on the effect of another, and the last round verifies the result.
 class Reconciler {
@@ -129,8 +135,12 @@ class Reconciler {
                                                .incarnation = recovery.incarnation(),
                                                .is_former_voter = recovery.is_former_voter()};
       for (const pb::Partition& partition : inventory.space().partitions()) {
-        if (!IsTrashPath(partition.route().prefix()))
-          summary.prefixes.insert(partition.route().prefix());
+        const pb::Route& route = partition.route();
+        if (!IsTrashPath(route.prefix())) {
+          summary.prefixes.insert(route.prefix());
+        } else if (!IsEmptyPartition(inventory, route)) {
+          summary.has_trash = true;
+        }
       }
     }
     report_.may_lack_garbage_settings = report_.shards.size() == graph.inventories().size();

@@ -16,6 +16,7 @@ struct ReconciliationReport {
     std::set<std::string> prefixes;  // Of its partitions afterwards.
     uint64_t incarnation = 0;
     bool is_former_voter = false;
+    bool has_trash = false;  // `prefixes` omits the partitions in the trash.
   };
 
   std::map<ShardId, Shard> shards;  // Those that were offline.

@@ -101,8 +101,9 @@ std::string FormatJson(const RecoveryResult& result) {
   for (const auto& [id, shard] : result.report.shards) {
     std::vector<std::string> directories;
     std::ranges::transform(shard.prefixes, std::back_inserter(directories), FormatJsonString);
-    shards.push_back(fmt::format(R"({{"id": {}, "last_write_time_us": {}, "directories": [{}]}})",
-                                 id, shard.last_write_time_us, fmt::join(directories, ", ")));
+    shards.push_back(fmt::format(
+        R"({{"id": {}, "last_write_time_us": {}, "directories": [{}], "has_trash": {}}})", id,
+        shard.last_write_time_us, fmt::join(directories, ", "), shard.has_trash));
   }
   std::vector<std::string> findings;
   for (const PrintedFinding& finding : ListFindings(result)) {
@@ -121,13 +122,14 @@ std::string FormatJson(const RecoveryResult& result) {
 }
 
 std::string FormatShard(ShardId id, const recovery::ReconciliationReport::Shard& shard) {
-  if (shard.prefixes.empty())
+  if (shard.prefixes.empty() && !shard.has_trash)
     return fmt::format("shard {} is recovered, and owns no directory\n", id);
   std::string text = fmt::format(
       "shard {} is recovered; its writes {} may be lost, in these directories and below:\n", id,
       shard.last_write_time_us == 0
           ? "of any time"
           : "after " + FormatUtcTime(shard.last_write_time_us / 1'000'000));
+  if (shard.has_trash) text += "  the trash\n";
   size_t printed_count = 0;
   for (const std::string& prefix : shard.prefixes) {
     if (++printed_count > kMaxPrintedDirectoryCount) {

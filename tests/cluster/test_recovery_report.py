@@ -1,0 +1,21 @@
+"""The report of `admin recover-shard`."""
+
+import ridgeway
+
+from disaster import remove_nodes_and_start_others
+
+
+def test_report_names_the_trash_of_a_shard_without_directories(create_cluster):
+    cluster = create_cluster()
+    cluster.run("admin", "balancer", "off")
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        client.mkdir("/data")
+        client.create("/data/file")
+        cluster.run("admin", "migrate", "/data", "--to", 2)
+        client.remove_tree("/data")
+    cluster.run("admin", "check")
+    cluster.stop_nodes(3)
+    remove_nodes_and_start_others(cluster, [1, 2])
+    output = cluster.run("admin", "recover-shard", 0, 1, 2, 3, "--accept-data-loss").stdout
+    assert "shard 2 is recovered; its writes" in output
+    assert "below:\n  the trash\nshard 3 is recovered, and owns no directory" in output
