@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "recovery/reformation.h"
 #include "shard/state/shard_state.h"
@@ -201,6 +202,66 @@ TEST_P(RecoveryMembershipTest, IdsOfARecoveryThatNoSurvivorKnowsAreNotIssuedAgai
   EXPECT_EQ(node_ids.size(), 2);
   EXPECT_EQ(versions.size(), 2);
   EXPECT_EQ(garbage_sequences.size(), 2);
+}
+
+// A known issue: the number of skipped ids is periodic in the time of the recovery.
+TEST_P(RecoveryMembershipTest, KnownIssueRecoveriesOnePeriodApartIssueTheSameIds) {
+  constexpr Duration kPeriod = 1s * (1 << 19);
+  constexpr Duration kSimulatedInterval = 60s;
+  StartCluster({.node_count = 3});
+  StopNodes({0, 1, 2});
+  cluster_->GetMachine(0).JumpWallClock(kPeriod - kSimulatedInterval);
+  const Duration wall_time = simulator_.AddMachine().Start().GetLoop().GetWallTimeNs() * 1ns;
+  TimePoint recovery_time = simulator_.Now() - wall_time % 1s + 500ms;
+  std::set<EntryId> ids;
+  for (const size_t index : {2, 0}) {
+    StartNodes({index});
+    recovery_time += kSimulatedInterval;
+    SimulatedRecovery recovery(simulator_, *cluster_);
+    recovery.SetCallHook([&](const pb::ControlRequest& request) {
+      if (request.has_reform_group() && simulator_.Now() < recovery_time) {
+        simulator_.RunFor(recovery_time - simulator_.Now());
+      }
+      return Status();
+    });
+    ASSERT_EQ(recovery.RecoverAll().message(), "");
+    ReplaceClient();
+    ASSERT_EQ(Create("/file"), ErrorCode::kOk);
+    ids.insert(GetEntryId("/file"));
+    StopNodes({index});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ids.size(), 2), "ids.size()");
+}
+
+// A known issue: the survivor's disk equals that of a voter for which the delivery has waited.
+TEST_P(RecoveryMembershipTest, KnownIssueSurvivorThatMissedItsReplacementRestoresAFreedFile) {
+  StartCluster({.node_count = 3});
+  pb::ControlRequest request;
+  pb::GarbageSettings& settings =
+      *request.mutable_garbage()->mutable_command()->mutable_configure();
+  settings.set_version(1);
+  settings.set_enabled(true);
+  ASSERT_TRUE(cluster_->Control(request).ok());
+  CreateOptions options;
+  options.locations.push_back({7, 1});
+  ASSERT_EQ(Await([&](auto done) { client_->Create("/file", options, done); }), ErrorCode::kOk);
+  StopNodes({2});
+  cluster_->AddNode();
+  simulator_.RunFor(40s);
+  ASSERT_EQ(Await([&](auto done) { client_->Delete("/file", {}, done); }), ErrorCode::kOk);
+  size_t delivered_count = 0;
+  client_->ReadGarbage(1, [&](const Result<GarbageBatch>& batch) {
+    if (batch.ok()) delivered_count = batch->locations.size();
+  });
+  ASSERT_TRUE(simulator_.RunUntil([&] { return delivered_count == 1; }, 60s));
+  StopNodes({0, 1, 3});
+  StartNodes({2});
+  if (const Status status = SimulatedRecovery(simulator_, *cluster_).RecoverAll(); !status.ok()) {
+    ASSERT_THAT(status.message(), HasSubstr("--accept-freed-data"));
+  }
+  ReplaceClient();
+  const ErrorCode code = Lookup("/file");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, ErrorCode::kOk), "code");
 }
 
 TEST_P(RecoveryMembershipTest, TimeOfLossPrecedesTheDowntimeOfASoleSurvivor) {
