@@ -57,6 +57,10 @@ pb::ShardReply AnswerDescribe(const Namespace& name_space, const pb::DescribeReq
       return MakeAdminError(ErrorCode::kUnavailable, "a migration of it is still running");
     }
     routes.Add(partition->GetRoute(name_space.shard()));
+    if (!request.lists_boundaries()) continue;
+    for (const auto& [relative_path, boundary] : partition->boundaries) {
+      reply.mutable_admin()->add_boundary_paths(JoinPath(path, relative_path));
+    }
   }
   return reply;
 }

@@ -10,6 +10,7 @@
 #include "base/path.h"
 #include "cli/commands/commands.h"
 #include "cli/json_string.h"
+#include "cli/nested_migration.h"
 #include "cli/output.h"
 #include "cli/parsing.h"
 #include "cli/wait.h"
@@ -80,36 +81,6 @@ void WaitForSeedRoutes(ClientConfig config, const std::string& path, bool is_bou
   }
 }
 
-// Moves the partitions that start below `path`. Returns the longest write pause in milliseconds.
-Result<double> MigrateNestedPartitions(Session& session, const std::string& path,
-                                       ShardId destination) {
-  const std::string prefix = IsRootPath(path) ? path : path + "/";
-  pb::ControlRequest listing;
-  pb::Route& previous = *listing.mutable_list_routes()->mutable_previous();
-  previous.set_prefix(prefix);
-  previous.set_last_hash(kMaxNameHash);
-  pb::ControlRequest migration;
-  migration.mutable_migrate()->set_destination(destination);
-  double max_pause_ms = 0;
-  while (true) {
-    RIDGEWAY_ASSIGN_OR_RETURN(page, session.SendRequest(listing));
-    if (page.routes().table_routes().empty()) return max_pause_ms;
-    for (const pb::Route& route : page.routes().table_routes()) {
-      if (!route.prefix().starts_with(prefix)) return max_pause_ms;
-      if (route.prefix() == previous.prefix()) continue;
-      previous.set_prefix(route.prefix());
-      if (IsTrashPath(route.prefix())) continue;
-      migration.mutable_migrate()->set_path(route.prefix());
-      const Result<pb::ControlReply> reply =
-          session.SendRequest(migration, kPartitionChangeTimeout);
-      if (reply.code() == ErrorCode::kNotFound || reply.code() == ErrorCode::kNotDirectory)
-        continue;
-      RIDGEWAY_RETURN_IF_ERROR(reply.status());
-      max_pause_ms = std::max(max_pause_ms, reply->partition_change().max_write_pause_ms());
-    }
-  }
-}
-
 // `change` is the part of `request` that takes the path.
 template <typename Change>
 Status ChangePartitions(Session& session, const AdminArguments& arguments,
@@ -119,8 +90,11 @@ Status ChangePartitions(Session& session, const AdminArguments& arguments,
   RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request, kPartitionChangeTimeout));
   double pause_ms = reply.partition_change().max_write_pause_ms();
   if (request.has_migrate()) {
+    const auto send_request = [&](const pb::ControlRequest& nested_request) {
+      return session.SendRequest(nested_request, kPartitionChangeTimeout);
+    };
     RIDGEWAY_ASSIGN_OR_RETURN(nested_pause_ms,
-                              MigrateNestedPartitions(session, path, arguments.shard));
+                              MigrateNestedPartitions(send_request, path, arguments.shard));
     pause_ms = std::max(pause_ms, nested_pause_ms);
   }
   const std::string shards = FormatShards(reply.partition_change().routes());
