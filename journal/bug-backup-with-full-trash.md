@@ -14,4 +14,5 @@ No fix was coded. The options:
 | Erase purged trees from the cut | The backup would have a part of a tree that it had begun to read |
 | Read the oldest trees first, and tell the replicas to release what was read | The most promising. It changes the walk's order and the cut's protocol, and helps only while the backup outruns the purges |
 
-`BackupSurvivesPurgesOfAFullTrash` in `tests/simulation/scenarios/trash_memory_test.cc` is expected to fail.
+`BackupSurvivesPurgesOfAFullTrash` in `tests/simulation/scenarios/trash_memory_test.cc` is expected to fail. It checks that each replica
+dropped the cut for lack of memory.

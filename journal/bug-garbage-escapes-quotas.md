@@ -1,4 +1,4 @@
-# Queued locations escape quotas (open)
+# Queued locations escape quotas (open for removed trees)
 
 Found by the history tester, a model. With a garbage delay of a day, a client with a quota of 10 entries replaced its files' locations in a loop.
 After 35 s the queue had filled nodes of 256 MiB. Another team's trash was purged, and all creates failed with `no_space`.
@@ -6,8 +6,22 @@ After 35 s the queue had filled nodes of 256 MiB. Another team's trash was purge
 A quota counts live entries and their sizes. The queue is one sequence for each shard, and does not record the directory of a location. A loop of
 creates and deletes does the same, and one of creates and removals displaces the others' trash without any queue.
 
-No fix was coded. Charging the queue to the present limits would break two promises: that the usage equals the entries below the directory, and that a
-delete makes room at once. A fix needs a third kind of limit, and an owner in each record of the queue that survives renames and migrations. That is a new feature.
-The manual no longer says that a quota prevents this.
+## Fix
 
-`QuotaLimitsTheQueuedLocations` in `tests/simulation/scenarios/trash_memory_test.cc` is expected to fail.
+Charging the queue to the present limits would break two promises: that the usage equals the entries below the directory, and that a delete makes room at once.
+So each replica counts, outside the replicated state, the queued locations that the writes of each partition with a quota have released. When they take twice the
+free memory, the leader refuses that partition's writes with locations. One loop thus leaves a third of the memory that was free. The refusal is logged like a
+probed error, so no format changes.
+
+The tests are `QuotaLimitsTheQueuedLocations` and `WritesResumeAfterTheCollection` in `tests/simulation/scenarios/trash_memory_test.cc`.
+
+The cost is that such a directory gets `no_space` before the node is full. A loaded snapshot, a migration or a new partition starts a new count, after which the loop
+can take two thirds of the remainder.
+
+## What stays open
+
+No fix was coded for removed trees. `QuotaLimitsTheLocationsOfRemovedTrees` and `QuotaProtectsTheTrashOfOthers` are expected to fail.
+
+- A reclaim queues a tree's locations later, on every shard of the tree, and knows only directory keys. It would need an owner in the replicated state.
+- To protect the trash of others, either the looping team's trees are purged first, and so earlier than promised, or its creates fail because of the trash, which
+  is promised never to happen.

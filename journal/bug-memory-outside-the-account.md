@@ -60,6 +60,5 @@ A tester of these fixes, a model, restarted nodes whose compressed logs each hel
 
 ## What stays open
 
-- A node of 128 MiB has little margin: the random test still reaches 125 MiB.
-- The rows in bold of `memory-bounds.md`, and the suspended follower that must lead.
+- The rows in bold of `memory-bounds.md`, and the last section of `bug-outgrown-replica.md`.
 - `bug-backup-with-full-trash.md` and `bug-garbage-escapes-quotas.md`.

@@ -22,13 +22,13 @@ that follow the input. Percentages are of the memory limit; "up to 85%" means th
 | A removal to the trash | Reserved up to 88%, and then 20 a second, which purges outrun |
 | `delete`, a purge, a reclaim | They free memory. A queued location can take more bytes than it did in its file; **only a follower's allowance bounds that** |
 | The trash | Purged from 84% |
-| The garbage queue | Counts as entries. With a delay above 5 s, 4% more |
+| The garbage queue | Counts as entries. With a delay above 5 s, 4% more. A partition with a quota may queue twice the free memory |
 | Retry table | A fifth, and what the write budget has left; at least 1 MiB for each replica |
 | Transactions, intents, fences, forwardings, partitions | Counts for each shard (`docs/limits.md`) |
 | Prefixes of routes: a rename to a longer path, a restore from the trash, `admin split`, a new quota | 20 times the added bytes, from the spare memory of the cluster's fullest node; at least 512 KiB in 4 s |
 | Prefixes of routes: a hot split, a boundary that a rename keeps | One directory's fragments at a time, and the count of partitions. **Not reserved** |
 | The stack of a reclaim | 2,048 directories for each level of depth |
-| A follower that catches up, a replica that is built from the log, the replay at a restart | The allowance: up to 92%, plus 1% |
+| A follower that catches up, a replica that is built from the log, the replay at a restart | The allowance: half of what is left to 92% in each measurement, at least 1%, and nothing from a resident size of 93%. The peak of a replay stays reserved until the next snapshot |
 | A received snapshot | Refused above 92%. The old state is freed first |
 | The snapshots that a restart loads | Reserved before any replay. They fitted before, and a state that shrinks by an eighth gets a new one. **Their sum is not checked** |
 | `recover-shard` | See `bug-recovery-reissues-versions.md` |
@@ -57,7 +57,7 @@ All share the limit of pinned pages: up to 92%, at least 1%, and 1% more for ent
 | Each queue of waiting requests: lookups, scans, writes, lock waiters, renames, relays | 1/256, from 512 KiB to 8 MiB. All relays together have eight times that |
 | Client connections and their buffers | An eighth and a sixteenth |
 | Log entries: cached, in flight, unapplied, read ahead | `docs/replication.md` |
-| Queues to peers | 32 MiB each. Their large messages have windows: 4 MiB of appends and 2 MiB of snapshot blocks for each group |
+| Queues to peers | 32 MiB each. Their large messages have windows: 1 to 4 MiB of appends and 2 MiB of snapshot blocks for each group |
 | Messages, pages and map deltas | `size-bounds.md` |
 | Certificates of clients | 32 MiB, or 80,000 distinct certificates |
 

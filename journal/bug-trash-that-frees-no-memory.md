@@ -1,0 +1,10 @@
+# A full trash that cannot free its memory refuses creates (open)
+
+Found by a tester of the trash's fixes, a model. `bug-trash-purged-with-free-memory.md` has the reserve and the timeouts that limit both cases.
+
+| Case | Why no purge helps | Test, expected to fail |
+| --- | --- | --- |
+| A long garbage delay | A purged location must stay in memory for the delay, and a purge before the shortage is not permitted. Only a queue on disk would free it | `FullTrashRefusesNoCreateDuringALongDelay` |
+| The trash's shard has no leader | A purge is a write. The missing replicas may have restored the tree, and `recover-shard` needs the survivor's whole state. Only unloading that replica would free it | `TrashOfALeaderlessShardBlocksNoOtherShard` |
+
+Neither of those two designs was coded.
