@@ -33,8 +33,17 @@ therefore uses one estimate for all, which gives 1.08 to 1.10 again.
 `QueueOfAnOverloadedShardDelaysNoHedgeToAnother` is an ordinary test again, with two changes. Its limit of 6 ms was the hedge's slack plus 3 ms, and the slack has since become
 10 ms, so it is 13 ms. And its overload lasts 6 s instead of 2, because the first lookup spends the one hedge that a slow client saves in 5 s.
 
-**Limits.** A node that pauses between the probe and the request still costs 2 s. If a shard's retry table is so full that a client's quota is under 256 results,
-a blocked rename still delays that client's writes to the shard.
+**Limits.** A node that pauses between the probe and the request still costs 2 s.
 
-**Expected failure.** `KnownBlockedClientIssueTest.BlockedRenameDelaysCreatesWithTheMinimumRetryQuota`. It gets the minimum quota from a small table, and
-not from other clients' results.
+## The minimum retry quota
+
+A table that is half full leaves a client 512 bytes, about ten results. Those fill before a rename counts as blocked, and a refused write cannot change its session.
+
+**Fix.** While a rename into another shard may retain over four results, or 256 bytes, all other kinds of write use further sessions, whatever its age.
+
+**Cost.** A client that mixes such renames with concurrent writes takes another 160 bytes of the table, also without a fault.
+
+**Tests.** `MinRetryQuotaTest`, whose first case was an expected failure. It gets the minimum quota from a small table, and not from other clients' results.
+
+**Open.** Renames into a third shard still wait (`KnownIssueBlockedRenameDelaysRenamesIntoAnotherShard`). The same rule would give each client with concurrent renames
+a session for each destination, in a table that is short of space. A second session for all renames has already failed that way; see above.

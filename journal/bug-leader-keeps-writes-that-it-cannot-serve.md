@@ -28,7 +28,7 @@ refuses a waiting write after 450 ms.
 
 **A mistake.** The first version trusted one timeout and one follower's reply. But an overloaded leader drops overdue attempts, which time out after 430 ms, and its followers state no delay
 while send intervals keep its queue short. Clients then began to forward 14,000 times in `WritesRecoverFromAnOverload`, which failed for 8 seeds of 20. Forwarding now needs four
-successive timeouts, and no overload in the last 3 s; no seed fails. So a client that is cut off from an overloaded leader waits until the overload ends.
+successive timeouts, and no overload in the last 3 s; no seed fails.
 
 A tester of the fixes, a model, found that a firewall's prompt rejections did not count as timeouts. They do now. And only the reply to a write ends the forwarding, since TCP alone may be blocked.
 
@@ -36,5 +36,16 @@ A tester of the fixes, a model, found that a firewall's prompt rejections did no
 
 **Cost.** The first write takes over 500 ms, later ones one more hop, and one every 5 s a timeout. The flag is stored in the log, and has no effect there.
 
-**Expected failure.** In `KnownBlockedClientIssueTest.ClientThatIsCutOffFromAnOverloadedLeaderCannotWrite`, a create takes 0.2 to 0.4 s before the
-cut, and times out after it (8 of 8 seeds).
+## An overloaded leader
+
+By that rule, a client that was cut off from an overloaded leader never forwarded, and its writes timed out. Lost writes cannot tell a cut from an overload.
+
+**Fix.** After 1.5 s of silence in an overload, each lost write causes a probe of the leader's node service, which has its own queue, at most every 200 ms.
+Two lost probes start the forwarding. With 3,000 clients that overloaded six simulated shards for 2 s, all 1,386 probes were answered.
+
+**A second bug.** `OverloadCausesNoForwarding` then failed, with one client that forwarded. Two guesses blamed the probes. A trace showed an older gap, which their timing
+had exposed: the client had learned of the overload only from a follower's late reply, which did not count. Now each reply with a send interval does.
+
+**Test.** `BlockedClientTest.ClientThatIsCutOffFromAnOverloadedLeaderWritesThroughAFollower`, which was an expected failure.
+
+**Cost.** The probes. The first write after the cut took 4.5 s in that test.

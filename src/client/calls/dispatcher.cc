@@ -20,6 +20,25 @@ constexpr uint32_t kImmediateRedirectCount = 2;
 // After a route change, a queue is searched until this many calls in a row have kept their shard.
 constexpr size_t kMaxUnmovedCallCount = 32;
 
+// The id of a probe for LeaderSilence is that of a control request, with this flag and the shard.
+constexpr uint64_t kLeaderProbeFlag = uint64_t{1} << 62;
+
+std::string EncodeLeaderProbe(ShardId shard) {
+  pb::ControlRequest request;
+  request.mutable_route_query()->set_omit_scope(true);
+  const std::string payload = request.SerializeAsString();
+  std::string frame;
+  AppendRequest({.operation = Operation::kControl,
+                 .request_id = kLeaderProbeFlag | uint64_t{shard} << 32 | 1,
+                 .timeout_ms = 1000,
+                 .path = "/",
+                 .payload = payload},
+                frame);
+  return frame;
+}
+
+ShardId GetProbedShard(uint64_t request_id) { return (request_id & ~kLeaderProbeFlag) >> 32; }
+
 bool IsFinal(Disposition disposition) {
   return disposition != Disposition::kNotLeader && disposition != Disposition::kOverloaded;
 }
@@ -230,6 +249,13 @@ void Dispatcher::OnTimeout(Call& call) {
 }
 
 void Dispatcher::OnAttemptLost(Call& call, const RetryPolicy::Decision& decision) {
+  ShardChannel& channel = *call.binding.channel;
+  const Address leader = channel.replicas.GetLeader();
+  if (call.GetRequestClass() == RequestClass::kWrite && call.binding.node == leader &&
+      channel.leader_silence.OnWriteLost(leader, call.binding.sent_at, loop_.Now())) {
+    transport_->Send(leader, kNodeService, EncodeLeaderProbe(channel.shard),
+                     ClientTransport::Delivery::kDatagram);
+  }
   outage_.OnUnresponsive(call.binding.node, control_.GetNodeCount(), loop_.Now());
   if (outage_.IsOffline()) {
     RIDGEWAY_COVER("client.offline");
@@ -258,7 +284,11 @@ void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
   bool has_routes = false;
   for (bool is_first = true; !reader.empty() && DecodeReply(reader, reply); is_first = false) {
     if (CallPool::IsControlId(reply.request_id)) {
-      control_.OnReply(node, reply);
+      if ((reply.request_id & kLeaderProbeFlag) == 0) {
+        control_.OnReply(node, reply);
+      } else if (ShardChannel* channel = router_.FindChannel(GetProbedShard(reply.request_id))) {
+        channel->leader_silence.OnProbeReply(node, now);
+      }
       continue;
     }
     policy_.OnReply(node, reply, now);
@@ -296,6 +326,7 @@ void Dispatcher::EndOutage(TimePoint now) {
 void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
   if (call.GetRequestClass() == RequestClass::kWrite) {
     call.binding.channel->leader_silence.OnWriteReply(node);
+    if (reply.send_interval_us != 0) call.binding.channel->leader_silence.OnOverload();
   }
   if (reply.send_interval_us != 0) outage_.OnOverload(now);
   // A follower knows of its leader's overload only from recent log entries.

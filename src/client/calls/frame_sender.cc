@@ -69,6 +69,22 @@ bool IsBlocked(const WriteSession& session, TimePoint now) {
          session.retained_result_bytes >= kMinRetainedResultCount * kRetryRecordBytes;
 }
 
+bool IsCrossShardRename(const Call& write) {
+  return write.request.operation == Operation::kRename &&
+         write.progress.destination_shard != write.binding.channel->shard;
+}
+
+// Returns true if a rename into another shard may make the shard retain kMinRetryQuotaBytes for
+// `session`. That takes less time than IsBlocked needs, and a refused write cannot change sessions.
+bool MayFillMinQuota(const WriteSession& session) {
+  constexpr uint64_t kMaxRetainedResultCount = 4;
+  if (session.writes_in_doubt.empty()) return false;
+  const uint64_t lowest_sequence = session.writes_in_doubt.front().request.write_id.sequence;
+  return lowest_sequence <= session.last_cross_shard_sequence &&
+         (session.next_sequence - lowest_sequence > kMaxRetainedResultCount ||
+          session.retained_result_bytes >= kMinRetryQuotaBytes / 2);
+}
+
 // Returns the same value for writes that are likely to wait for the same other shard.
 uint32_t GetDependency(const Call& write) {
   constexpr uint32_t kNoShard = 0;
@@ -78,12 +94,15 @@ uint32_t GetDependency(const Call& write) {
 }
 
 // Each session takes space in the retry table, so writes use further ones only while the first is
-// blocked.
+// blocked, or may be.
 uint8_t ChooseSessionIndex(const Call& write, TimePoint now) {
   constexpr size_t kMaxSessionCount = 64;
   constexpr size_t kMaxSessionsPerDependency = 4;
   auto& sessions = write.binding.channel->sessions;
-  if (!IsBlocked(sessions[0], now)) return 0;
+  if (!IsBlocked(sessions[0], now) &&
+      (IsCrossShardRename(write) || !MayFillMinQuota(sessions[0]))) {
+    return 0;
+  }
   const uint32_t dependency = GetDependency(write);
   size_t blocked_count = 0;
   for (size_t index = 1; index < sessions.size(); ++index) {
@@ -520,6 +539,7 @@ void FrameSender::AssignSequence(Call& call, TimePoint now) {
   id.client = GetClientId(call);
   id.obeys_fences = call.progress.redirect_count == 0;
   id.sequence = session.next_sequence++;
+  if (IsCrossShardRename(call)) session.last_cross_shard_sequence = id.sequence;
   const int64_t time_us = clock_.GetTimeUs(now);
   if (std::abs(time_us - id.issued_at_us) > kMaxInheritedAgeUs) id.issued_at_us = time_us;
   session.writes_in_doubt.push_back(call);

@@ -52,6 +52,7 @@ struct alignas(kCacheLineBytes) SendQueue {
 // oldest write in doubt on, and refuses new writes when those fill a quota.
 struct WriteSession {
   uint64_t next_sequence = 1;
+  uint64_t last_cross_shard_sequence = 0;  // Of the last rename into another shard.
   uint32_t dependency = 0;  // Of its writes, unless it is the first session. See GetDependency.
   uint32_t retained_result_bytes = 0;  // An estimate of what the shard's retry table keeps.
   bool has_waiting_writes = false;     // Some write may have Binding::waits_for_space.

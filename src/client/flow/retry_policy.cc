@@ -40,14 +40,6 @@ bool IsLeaderOverloaded(const Call& call, TimePoint now) {
          call.binding.channel->GetQueue(RequestClass::kWrite).IsOverloaded(now);
 }
 
-void RecordLoss(const Call& call, TimePoint now) {
-  const Call::Binding& binding = call.binding;
-  if (call.GetRequestClass() == RequestClass::kWrite &&
-      binding.node == binding.channel->replicas.GetLeader()) {
-    binding.channel->leader_silence.OnWriteLost(binding.node, binding.sent_at, now);
-  }
-}
-
 bool NeedsForwarding(const Call& call, TimePoint now) {
   return call.GetRequestClass() == RequestClass::kWrite &&
          call.binding.channel->ForwardsWrites(now);
@@ -299,7 +291,6 @@ RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {
   if (is_lost || binding.timeout_count > 1)
     queue.GetWindow(binding).OnCongestion(binding.sent_at, now);
   binding.channel->replicas.OnFailure(binding.node);
-  RecordLoss(call, now);
   if (request_class == RequestClass::kLookup && !binding.is_overdue) OnSlowRead(binding.node, now);
   // A stated overload explains the loss, and the retry can share the queue's next frame.
   if (queue.IsOverloaded(now)) {
@@ -322,7 +313,6 @@ RetryPolicy::Decision RetryPolicy::OnUnreachable(Call& call, TimePoint now) {
   RecordFailure(call, /*needs_token=*/false);
   binding.channel->replicas.OnFailure(binding.node);
   breakers_.OnFailure(binding.node, now);
-  RecordLoss(call, now);
   if (!HasTriedAllReplicas(binding)) return {};
   return {.delay = GenerateBackoff(now - binding.first_sent_at), .rechecks_route = true};
 }
@@ -350,12 +340,9 @@ RetryPolicy::Decision RetryPolicy::OnNotLeader(Call& call, const Reply& reply, b
   if (has_hint && call.GetRequestClass() == RequestClass::kWrite) {
     binding.target = Call::Target::kLeader;
     // An overloaded leader drops writes, which must not bypass its queue.
-    if (reply.retry_after_us != 0 || IsLeaderOverloaded(call, now) ||
-        overloaded_shards_.Contains(binding.channel->shard, now)) {
-      binding.channel->leader_silence = {};
-    } else {
-      binding.channel->leader_silence.OnLeaderNamed(replicas.GetLeader());
-    }
+    const bool is_overloaded = reply.retry_after_us != 0 || IsLeaderOverloaded(call, now) ||
+                               overloaded_shards_.Contains(binding.channel->shard, now);
+    binding.channel->leader_silence.OnLeaderNamed(replicas.GetLeader(), is_overloaded);
     if (reply.retry_after_us != 0 && follows_timeout) {
       RIDGEWAY_COVER("client.waits_for_slow_leader");
       // The attempt that timed out has already spent that long in the leader's queue.

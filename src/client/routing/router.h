@@ -60,6 +60,9 @@ class Router {
   // Learns the route changes that came with any reply.
   void ApplyFeed(const Reply& reply);
 
+  // Returns nullptr unless a replica of `shard` is known.
+  ShardChannel* FindChannel(ShardId shard);
+
  private:
   struct RejectedRoute {
     RouteChoice choice;
@@ -84,9 +87,6 @@ class Router {
   bool InsertTableRoute(PrefixHash prefix_hash, const CompactRoute& route);
   void CorrectRoute(const Call& call, const pb::RouteUpdate& update, bool is_redirect);
   RouteChoice FollowShardRoutes(const Call& call, const pb::RouteUpdate& update) const;
-
-  // Returns nullptr unless a replica of `shard` is known.
-  ShardChannel* FindChannel(ShardId shard);
 
   // Every call reads the members up to the start of `cache_`.
   uint64_t hash_seed_ = 0;

@@ -8,32 +8,65 @@ namespace ridgeway::simulation {
 namespace {
 
 // The limit gives the client kMinRetryQuotaBytes, as any retry table that is half full does.
-TEST(KnownBlockedClientIssueTest, BlockedRenameDelaysCreatesWithTheMinimumRetryQuota) {
-  Scenario test(1, [](size_t, NodeOptions& options) { options.max_retry_bytes = 16 << 10; });
-  const auto has_delayed_create = [&](std::string_view prefix) {
-    for (int index = 0; index < 500; ++index) {
-      const Future create = test.StartCreate(fmt::format("/{}-{}", prefix, index));
+class MinRetryQuotaTest : public testing::Test {
+ protected:
+  // Returns true if one of `count` successive writes takes over 200 ms.
+  bool HasDelayedWrite(int count, absl::FunctionRef<Future(int)> start_write) {
+    for (int index = 0; index < count; ++index) {
+      const Future write = start_write(index);
       const bool is_delayed =
-          !test.simulator().RunUntil([&] { return create->has_value(); }, 200ms);
-      if (is_delayed) test.UnblockCalls();
-      EXPECT_EQ(test.Wait(create), ErrorCode::kOk);
+          !test_.simulator().RunUntil([&] { return write->has_value(); }, 200ms);
+      if (is_delayed) test_.UnblockCalls();
+      EXPECT_EQ(test_.Wait(write), ErrorCode::kOk);
       if (is_delayed) return true;
     }
     return false;
-  };
-  test.MkdirOnShard("/paused", 2);
-  ASSERT_FALSE(has_delayed_create("before"));
-  test.BlockCallsTo(2);
-  const Future rename = test.StartRename("/before-0", "/paused/file");
-  test.simulator().RunFor(10ms);
-  const bool is_delayed = has_delayed_create("during");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_delayed), "is_delayed");
-  test.UnblockCalls();
-  EXPECT_EQ(test.Wait(rename), ErrorCode::kOk);
+  }
+
+  bool HasDelayedCreate(std::string_view prefix) {
+    return HasDelayedWrite(
+        500, [&](int index) { return test_.StartCreate(fmt::format("/{}-{}", prefix, index)); });
+  }
+
+  void SetUp() override {
+    test_.MkdirOnShard("/paused", 2);
+    test_.MkdirOnShard("/healthy", 3);
+    ASSERT_FALSE(HasDelayedCreate("before"));
+    test_.BlockCallsTo(2);
+    rename_ = test_.StartRename("/before-0", "/paused/file");
+    test_.simulator().RunFor(10ms);
+  }
+
+  void TearDown() override {
+    test_.UnblockCalls();
+    ASSERT_NE(rename_, nullptr);
+    EXPECT_EQ(test_.Wait(rename_), ErrorCode::kOk);
+  }
+
+  Scenario test_{1, [](size_t, NodeOptions& options) { options.max_retry_bytes = 16 << 10; }};
+  Future rename_;
+};
+
+TEST_F(MinRetryQuotaTest, BlockedRenameDelaysNoCreate) { EXPECT_FALSE(HasDelayedCreate("during")); }
+
+TEST_F(MinRetryQuotaTest, BlockedRenameDelaysNoConcurrentCreates) {
+  std::vector<Future> creates(100);
+  for (size_t index = 0; index < creates.size(); ++index) {
+    creates[index] = test_.StartCreate(fmt::format("/during-{}", index));
+  }
+  test_.simulator().RunFor(200ms);
+  EXPECT_THAT(creates, testing::Each(testing::Pointee(ErrorCode::kOk)));
 }
 
-// A client forwards no write through a follower while nodes report an overload.
-TEST(KnownBlockedClientIssueTest, ClientThatIsCutOffFromAnOverloadedLeaderCannotWrite) {
+TEST_F(MinRetryQuotaTest, KnownIssueBlockedRenameDelaysRenamesIntoAnotherShard) {
+  const bool is_delayed = HasDelayedWrite(100, [&](int index) {
+    return test_.StartRename(fmt::format("/before-{}", index + 1),
+                             fmt::format("/healthy/{}", index));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_delayed), "is_delayed");
+}
+
+TEST(BlockedClientTest, ClientThatIsCutOffFromAnOverloadedLeaderWritesThroughAFollower) {
   constexpr ShardId kShard = 2;
   constexpr double kOverloadRate = 6000;  // Over twice the capacity at the CPU costs below.
   Scenario test;
@@ -54,9 +87,10 @@ TEST(KnownBlockedClientIssueTest, ClientThatIsCutOffFromAnOverloadedLeaderCannot
   ASSERT_EQ(create_during_overload("/a/connected"), ErrorCode::kOk);
   Network& network = test.simulator().GetNetwork();
   network.BlockOneWay(test.client_address(), test.GetLeaderMachine(kShard).GetAddress());
-  const ErrorCode code = create_during_overload("/a/cut-off");
-  EXPECT_THAT(code, testing::AnyOf(ErrorCode::kOk, ErrorCode::kOutcomeUnknown));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
+  // The client tests the leader again after 5 s of forwarding.
+  for (const TimePoint end = test.simulator().Now() + 10s; test.simulator().Now() < end;) {
+    ASSERT_EQ(create_during_overload(fmt::format("/a/cut-off-{}", ++file_count)), ErrorCode::kOk);
+  }
   test.simulator().GetCpuCosts() = {};
   test.simulator().RunFor(10s);
   test.Create("/a/after-overload");
