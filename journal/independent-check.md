@@ -269,3 +269,9 @@ stall. `65c5083` limits that delay to 30 s.
 On `13959b1`, which has that fix, the same seed had **no violation** in 1,301,421 operations: 50 checks passed. Both of P5 were inconclusive, because
 their control stalled. The run covered 215,698 delivered locations, 3,410 removed trees and two recoveries. The longest write for P4 took 83 ms,
 49 ms under overload, and 333 ms with a paused destination.
+
+## In CI
+
+`.ci/run` runs each fault once, beside the sanitizer build and the linters at idle priority. On a faster machine, both checks of relays had no
+evidence in two runs of two: the three replicas served the 80,000 reads/s themselves, so the plan named no relay. They now share one core
+during that experiment, which gave about 440 relayed answers in each of two runs. The checks and their limits are unchanged.

@@ -2,10 +2,11 @@
 
 import itertools
 import json
+import os
 import random
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Iterator
@@ -14,6 +15,7 @@ from ..history import TIMEOUT_RESULTS
 from .client import RecordingClient
 from .context import Context
 from .grants import issue_credentials
+from .isolation import restrict_cores
 from .network import READER, PrivateNetwork, join_reader_group
 from .probes import create_directory_on_shard
 from .sessions import pause_nodes
@@ -136,14 +138,24 @@ def flood_with_reads(context: Context, directory: str) -> Iterator[None]:
             trace_path.unlink()
 
 
+@contextmanager
+def share_core_among_replicas(context: Context, shard: int) -> Iterator[None]:
+    """On a fast machine, the replicas would otherwise serve the flood without relays."""
+    pids = dict(zip(context.cluster.nodes, context.cluster.list_pids()))
+    with ExitStack() as stack:
+        for node in context.cluster.wait_until_serving()[shard]:
+            stack.enter_context(restrict_cores(pids[node], [min(os.sched_getaffinity(0))]))
+        yield
+
+
 def record_relayed_reads(context: Context, network: PrivateNetwork) -> None:
     directory, shard = "/relay", context.cluster.nodes[2]
     create_files(context, directory, shard)
     config = issue_credentials(context, "relay", readable=f"{directory}/0")
     workers = list_workers(directory)
     workers.append([partial(run_restricted_reader, config=config, directory=directory)] * 2)
-    with (context.record_counters("relay"), flood_with_reads(context, directory),
-          run_workers(context, workers)):
+    with (context.record_counters("relay"), share_core_among_replicas(context, shard),
+          flood_with_reads(context, directory), run_workers(context, workers)):
         for paused_index in (None, 0, 1, -1):  # No node, the leader, a follower, and a relay.
             time.sleep(FAULT_DURATION_S)
             replicas = context.cluster.wait_until_serving()[shard]
