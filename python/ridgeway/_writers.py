@@ -73,7 +73,7 @@ class FileWriter(io.BufferedIOBase):
         callers = list_fsspec_callers()
         self._is_in_open_file = OpenFile.__enter__.__code__ in callers
         self._is_in_block = self._is_in_open_file and OpenFile.open.__code__ not in callers
-        self._lock = threading.RLock()  # Orders `close` with the end of a transaction.
+        self._lock = threading.RLock()  # Orders writes, `close` and the end of a transaction.
 
     @property
     def closed(self) -> bool:
@@ -128,12 +128,13 @@ class FileWriter(io.BufferedIOBase):
         return self._offset
 
     def write(self, data: Any) -> int:
-        if self.closed:
-            raise ValueError("write to closed file")
+        self._check_open()  # In a forked child, a thread that no longer exists may hold the lock.
         data = data if isinstance(data, bytes) else memoryview(data).tobytes()
-        with self._discard_on_error():
-            self._output.write(data)
-        self._offset += len(data)
+        with self._lock:
+            self._check_open()
+            with self._discard_on_error():
+                self._output.write(data)
+            self._offset += len(data)
         if self._is_archive and sys.exc_info()[1] and find_wrapper_exception("zipfile"):
             self._error = OSError(errno.ECANCELED, "the block of a member has failed", self.path)
         return len(data)
@@ -226,6 +227,10 @@ class FileWriter(io.BufferedIOBase):
         self._object.delete_object()
         with contextlib.suppress(Exception):
             self._output.close()
+
+    def _check_open(self) -> None:
+        if self.closed:
+            raise ValueError("write to closed file")
 
     def _finish(self) -> None:
         if not self._object.is_inherited():

@@ -10,7 +10,10 @@ import os
 import pickle
 import subprocess
 import sys
+import time
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import fsspec
 import pytest
@@ -119,3 +122,17 @@ def test_foreign_text_wrapper_writes_one_byte_order_mark(file_system, path, enco
             file.write("row")
             assert file.buffer.writable() and not file.buffer.seekable()
     assert file_system.cat(path) == "rowrow".encode(encoding)
+
+
+def test_threads_that_share_a_writer_fill_one_object(file_system, path):
+    create_object = file_system.object_store.create_object
+
+    def create_object_slowly():
+        time.sleep(0.2)
+        return create_object()
+
+    with (mock.patch.object(file_system.object_store, "create_object", create_object_slowly),
+          file_system.open(path, "wb") as file, ThreadPoolExecutor(4) as executor):
+        list(executor.map(file.write, [b"row"] * 4))
+    assert len(file_system.client.lookup(path).locations) == 1
+    assert file_system.cat(path) == b"row" * 4
