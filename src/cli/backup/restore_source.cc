@@ -43,7 +43,12 @@ bool RestoreSource::TranslateTrashPath(EntryRecord& record) {
   if (parsed->tree_depth == 0) {
     const std::string id = FormatTrashId(parsed->id);
     if (!scope_.selected_tree_ids.empty() && !scope_.selected_tree_ids.contains(id)) return false;
-    trees_[parsed->id] = {{.id = id, .removed_at_ns = record.mtime_ns.value_or(0)}};
+    int64_t removed_at_ns = record.mtime_ns.value_or(0);
+    // A partial backup has no time for a directory of a skipped shard, but the id contains it.
+    if (removed_at_ns == 0 && parsed->id.number <= INT64_MAX / 1000) {
+      removed_at_ns = static_cast<int64_t>(parsed->id.number) * 1000;
+    }
+    trees_[parsed->id] = {{.id = id, .removed_at_ns = removed_at_ns}};
   }
   const auto found = trees_.find(parsed->id);
   if (found == trees_.end()) return false;
