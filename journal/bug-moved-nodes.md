@@ -19,3 +19,8 @@ A first version also let the seed join through nodes whose configuration named i
 
 **Open.** A client whose only seed is that empty node times out, although the node knows the members' addresses. The expected failure is
 `test_client_finds_moved_nodes_through_a_seed_with_an_empty_disk`.
+
+The seed could append those addresses to its answer to a new client's survey. That was not built, because it would lose writes. Suppose that cluster A has lost its
+controller, its backup is restored into B with the same credentials, and the seed's name now points at a node of B. The surviving nodes of A keep asking that seed. If its disk is
+then emptied, the seed and a new client see exactly what they see in this bug, and the client would write to A. Only a client that already knows its cluster's id could use
+such addresses safely. So a new client needs a seed that is a member.

@@ -19,6 +19,18 @@ Simulated with 3,000 clients at three times the capacity, on two to four seeds e
 None was kept. My wrong guess was that the followers had spare capacity. They answered only 53 to 61% of those requests, probably because they also get the first retries of all clients, and the
 redirects after the handover. Most late writes had been sent and had timed out, so the send interval was not their cause.
 
+A second set of attempts sent fewer frames before any send interval is known, so that followers would have time to refuse. One seed each:
+
+| Variant | Longest time to an answer or a refusal, ms | Median latency of the load, ms |
+| --- | --- | --- |
+| Unchanged | 1,259 | 871 |
+| A write's first timeout is at least 230 ms | 1,097 | 881 |
+| It is random, up to 400 ms | 1,115 | 868 |
+| No new write is sent while the oldest is in flight | 1,104 | 751 |
+| That, with each of the two timeouts | 1,133; 1,155 | 728; 715 |
+
+None came near 500 ms, and each would delay writes in a failover or behind a slow write, so none was kept.
+
 **Not tried.** Any node of the cluster could refuse. That would spread one shard's overload to all others, against P5, and no write would end sooner.
 
 **Test.** `KnownOverloadedMigrationIssueTest` is expected to fail.

@@ -93,6 +93,6 @@ With the root's replicas paused, new clients had a p99 of 197 ms, 12 times the q
 joined the connectivity probe's fetch from a paused node. Without that, the slowest took 73 ms, on 14 nodes of a busy host whose quiet p99 was 100 ms.
 With the controller overloaded, new clients had 5.3 times the quiet p99. That was not traced.
 
-The simulator does not show these misses, so they have no expected failure. It has no handshakes. At its default CPU costs, a new client's p99
+The simulator does not show these misses ([bug-new-clients-miss-isolation.md](bug-new-clients-miss-isolation.md) has the tests). It has no handshakes. At its default CPU costs, a new client's p99
 rose 1.1 times beside 500,000 lookups a second on another shard, and 1.4 to 1.5 times beside 280,000 requests for the controller's events (8 seeds).
 With ten times the costs and a tenth of the rates, it rose 2.3 to 2.8 and 3.1 to 3.5 times. No measurement supports such costs.

@@ -1,5 +1,6 @@
 #include "runtime/linux/loop/core_throttle.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace ridgeway {
@@ -35,6 +36,12 @@ TEST(CoreThrottleTest, LoopWithIdleTimeAndItsOwnCoreNeverSleeps) {
 
 TEST(CoreThrottleTest, SaturatedLoopWithItsOwnCoreSleepsBriefly) {
   EXPECT_NEAR(MeasureSleepShare(1s, 1us), 0.0125, 0.001);
+}
+
+// P5 for new clients. Without a spare core, the handshake thread runs only while the loop sleeps.
+TEST(CoreThrottleTest, KnownIssueSaturatedLoopMoreThanDoublesTheDurationOfAHandshake) {
+  const double slowdown_factor = 1 / MeasureSleepShare(1s, 1us);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(slowdown_factor, 2), "slowdown_factor");
 }
 
 TEST(CoreThrottleTest, SharedCoreStaysBelowTheKernelsRealTimeLimit) {

@@ -1,0 +1,15 @@
+# Failures in overloads that were seen once
+
+**Found by** single benchmark runs. Each was tried again once, on a shared host of 32 cores. No run had a wrong answer.
+
+| First seen | New run | Result |
+| --- | --- | --- |
+| [`publish`](published-directories.md) had 2.4M failures, and no split for 60 s | 8 nodes, 2,000 clients, 130,000/s for 60 s | 192,260 of 7.8M writes timed out, all in the first 20 s. The first split came after 6 s |
+| [A shard failed writes for 40 s](runs-on-many-hosts.md) after a partition | `node-fault --faults cut_all,cut_peers`, 4 nodes, 3,000 clients, 100,000/s | No failure. The slowest write took 958 ms |
+| [Requests stalled](fault-tests.md) for seconds | Both runs | The slowest lookups took 469 and 1,231 ms. The second was not traced |
+
+**Cause of the failures of `publish`.** It starts at its full rate on one shard, in directories of 163 files on average. Few of those live long enough for a leader's split of a hot directory. So the
+controller relieves the shard, and it moves nothing in the first 4 to 16 s of an overload. Its events show the split of the staging directory after 6 s, and of one fragment after 17 s.
+97% of the failed calls ended as `unavailable`. That delay is the balancer's documented policy, so nothing was changed.
+
+**Not reproduced.** The 60 s without a split, and the shard that did not recover. They have no test. Batches in an overload were not run again.
