@@ -8,11 +8,13 @@ import collections
 import concurrent.futures
 import os
 import random
+import re
 import signal
 import time
 
 import ridgeway
 
+from local_cluster import wait_until
 from memory_workload import LONG_PATH, MemoryWorkload, is_no_space
 from test_wide_directory_memory import read_memory_mib
 
@@ -124,3 +126,28 @@ def test_random_operations_on_full_nodes(create_cluster):
         inject_faults(cluster, deadline)
         print(sum((future.result() for future in futures), collections.Counter()))
     check_peak_sizes(cluster, "the last operation")
+
+
+def test_outgrown_follower(create_cluster):
+    cluster = create_cluster(node_count=3)
+    cluster.run("admin", "balancer", "off")
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        for shard in cluster.get_node_numbers():
+            client.mkdir(f"/shard-{shard}")
+            cluster.run("admin", "migrate", f"/shard-{shard}", "--to", shard)
+        cluster.stop_nodes(3)
+        workload = MemoryWorkload(cluster, client, [], SEED)
+        for _ in range(300):
+            workload.create_directory()
+    config_path = cluster.get_node_directory(3) / "node.toml"
+    settings = re.sub(r"memory_limit_mib.*\n", "", config_path.read_text())
+    config_path.write_text(f"memory_limit_mib = {MEMORY_LIMIT_MIB}\n{settings}")
+    for description in ("the catch-up", "the replay"):
+        cluster.run("cluster", "start", "--directory", cluster.directory, "--timeout", 1,
+                    expected_status=None)
+        wait_until(lambda: any("for lack of memory" in warning
+                               for warning in cluster.get_status()["warnings"]), description)
+        peak_mib = read_memory_mib(cluster.get_node_pid(3), "VmHWM")
+        print(f"peak MiB after {description}: {peak_mib}")
+        assert peak_mib <= MEMORY_LIMIT_MIB
+        cluster.stop_nodes(3)

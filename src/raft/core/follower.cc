@@ -119,6 +119,7 @@ uint16_t Follower::GetReplyFlags() const {
          GetFlagIf(state_.conditions.is_disk_full, kDiskFull) |
          GetFlagIf(state_.conditions.is_disk_stalled, kDiskStalled) |
          GetFlagIf(state_.conditions.is_disk_slow, kDiskSlow) |
+         GetFlagIf(state_.options.max_inflight_bytes < Options().max_inflight_bytes, kSmallWindow) |
          GetFlagIf(state_.conditions.is_append_buffer_full, kAppendBufferFull) |
          GetFlagIf(state_.CanCampaign() && !state_.IsBehindInApply() &&
                        !state_.conditions.declines_transfers,

@@ -81,6 +81,7 @@ enum MessageFlag : uint16_t {
   kDiverged = 1 << 6,        // kRecoveryReply: the two replicas have committed different entries.
   kLastBlock = 1 << 7,       // kSnapshotBlock: ends the transfer, and has no payload.
   kDatagram = 1 << 8,        // A datagram, if it fits. So is the reply to a message for reads.
+  kSmallWindow = 1 << 9,     // kAppendReply: the sender has memory only for kSmallWindowBytes.
   kSyncRequested = 1 << 10,  // kAppend: has an entry with ProposalPriority::kUrgent.
   kNeedsEntries = 1 << 11,   // kPositionRequest: asks for the entries after `position`.
   kAppendBufferFull = 1 << 12,  // kAppendReply: the sender drops entries until its disk syncs.
@@ -88,6 +89,9 @@ enum MessageFlag : uint16_t {
   kDiskFull = 1 << 14,          // kAppendReply: see Conditions::is_disk_full.
   kDiskStalled = 1 << 15,       // kAppendReply.
 };
+
+// Of unacknowledged appends.
+inline constexpr size_t kSmallWindowBytes = 1 << 20;
 
 constexpr uint16_t GetFlagIf(bool condition, MessageFlag flag) { return condition ? flag : 0; }
 

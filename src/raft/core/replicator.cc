@@ -70,7 +70,8 @@ void Replicator::Replicate(Progress& follower) {
 bool Replicator::ShouldSendEntries(const Progress& follower) const {
   if (follower.next_index > state_.log.GetLastIndex() || follower.is_probing ||
       follower.is_loading_entries || follower.HasFlag(kAppendBufferFull) ||
-      follower.inflights.GetBytes() >= state_.options.max_inflight_bytes) {
+      follower.inflights.GetBytes() >= state_.options.max_inflight_bytes ||
+      (follower.HasFlag(kSmallWindow) && follower.inflights.GetBytes() >= kSmallWindowBytes)) {
     return false;
   }
   return follower.is_reply_needed || !state_.conditions.is_append_batch_open ||
