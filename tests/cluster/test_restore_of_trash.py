@@ -77,3 +77,17 @@ def test_quota_of_the_root_does_not_count_the_restored_trash(create_cluster, tmp
         assert [tree.path for tree in client.list_trash()] == ["/removed"]
         assert client.get_quota("/")
         client.create("/live/next")
+
+
+def test_merge_reports_a_trashed_tree_whose_files_are_live(create_cluster, tmp_path):
+    source, target = create_cluster(node_count=1), create_cluster(node_count=1)
+    with ridgeway.Client(source.config_path, timeout=60) as client:
+        client.mkdir("/data")
+        client.create("/data/file", locations=[(17, 1)])
+        client.remove_tree("/data")
+    source.run("backup", tmp_path / "backup")
+    assert "location" not in target.run("restore", tmp_path / "backup", "--merge").stderr
+    with ridgeway.Client(target.config_path, timeout=60) as client:
+        client.restore_trash(client.list_trash()[0].id, "/restored")
+    result = target.run("restore", tmp_path / "backup", "--merge")
+    assert "location 17:1 belongs to" in result.stderr and "/restored/file" in result.stderr
