@@ -11,6 +11,6 @@ quota change that times out now has an event that says so. `CooldownTest.Migrati
 
 **Cost.** The command moves more data than before. To keep a subdirectory on another shard, migrate it afterwards.
 
-**Open.** The command lists the nested partitions in one node's route table, so it misses one that this node has not learned of yet. A developer, a
-model, found that by reading. `KnownLaggingNodeIssueTest.MigrationMissesANewNestedPartition` is the expected failure. The simulator cannot run the
-command, so the test sends its two requests. A fix that lists the partitions by another request must change the test too.
+**A new nested partition was missed,** as a developer, a model, found by reading. The command listed the partitions in one node's route table, which
+may lag. It now asks the destination, with a linearizable read, for the boundaries of each directory that it has moved. That costs one request for each.
+`LaggingNodeTest.MigrationMovesANewNestedPartition` runs that code through a node that lacks the route.

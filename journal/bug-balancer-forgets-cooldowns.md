@@ -35,3 +35,6 @@ pass to its parent. A node that is cut off from the controller goes on splitting
 
 **Expected failures.** `CooldownTest.KnownIssueMergedDirectoriesReturnToTheShardThatTheyLeft` and
 `KnownLaggingNodeIssueTest.NodeWithoutTheControllerSplitsAfterBalancerOff`.
+
+A cut-off node cannot tell whether the controller is down or has been told to stop. A lease on its hints would end hot splits during each outage of the
+controller, and a command that waits for every node would fail while one is down. Neither was built.

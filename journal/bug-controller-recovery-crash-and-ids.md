@@ -29,3 +29,6 @@ their ids divided by 2^35. A restore into a new cluster accepts a similar chance
 `IdsOfARecoveryThatNoSurvivorKnowsAreNotIssuedAgain`.
 
 **Cost.** Node ids have up to seven digits after a recovery of the controller. A shard's ids then pass 2^53 after about 6 recoveries instead of 32.
+
+**Expected failure.** `RecoveryMembershipTest.KnownIssueRecoveriesOnePeriodApartIssueTheSameIds`. Two recoveries that know nothing of each other can
+differ only by time or chance. Ids below 2^53 leave a shard's counter 37 bits, so some pair of times must get overlapping ranges.

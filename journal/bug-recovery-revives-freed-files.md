@@ -24,17 +24,19 @@ locations; and holding all shards' garbage while any voter is down, which lets o
 A shard that starts empty, or from a former voter, has lost its list too. At first only the command with `--allow-empty` warned of that, and a tester
 of the fix, a model, hid the file with two commands. Such a shard now stores the time of its recovery as that of its forgotten locations.
 
-**Limit.** Releases before feature version 5
-kept no list, so a survivor that has been down since before the upgrade can still bring back such a file.
+Two more cases took missing evidence for proof that nothing was freed. Both now need the flag.
 
-**Tests.** `RecoveryFreedFilesTest` and `test_file_with_freed_data_goes_to_lost_and_found`.
+- Releases before feature version 5 kept no list. A leader now logs `date_unrecorded_locations` once. If more sequences have left the queue than the
+  list has, that command's time bounds the release of the others. Until then the time is unknown.
+- No survivor knew that the queue was enabled, as a tester of the fix, a model, found. Absent settings now count only if a shard is online.
+
+**Tests.** `RecoveryFreedFilesTest`, `RecoveryAfterUpgradeTest`, `RecoveryWithoutGarbageSettingsTest` and `test_file_with_freed_data_goes_to_lost_and_found`.
 
 **Cost.** Up to 512 KiB in each replica of a shard whose garbage is collected, and 16 bytes in the command for each freed location. If there are
 any, the offline shards' files are read at least twice. An idle shard beside a busy collector needs the flag even if its survivor is current.
+So does a shard without a write since the upgrade, and a recovery of all shards with `--allow-empty` in a cluster that never had a queue.
 
-**Expected failure.** `RecoveryFreedFilesTest.KnownIssueFileFreedBeforeTheUpgradeIsRestored` shows the limit above. It logs an acknowledgement in
-the earlier format, and runs no earlier release.
-
-**Open: no survivor knows that the queue was enabled,** as a tester of the fix, a model, found. The survivor's disk then equals that of a cluster
-without a queue, so only a refusal of every such recovery could prevent it. The command warns that the garbage settings may be lost. The expected
-failure is `RecoveryWithoutGarbageSettingsTest.KnownIssueFreedFileIsRestored`.
+**Open: no survivor knows that it was replaced.** The delivery stops waiting for a voter that is down when another replaces it. If all other nodes
+are then lost, the survivor's disk is the same as without the replacement. Only a refusal of every recovery of the controller with the queue on could
+prevent it, and a flag that is always needed would also turn off the refusals that rest on evidence. The expected failure is
+`RecoveryMembershipTest.KnownIssueSurvivorThatMissedItsReplacementRestoresAFreedFile`.

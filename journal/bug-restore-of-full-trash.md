@@ -23,3 +23,6 @@ so the advised `--merge` undid their deletes. They now follow only a complete on
 the cluster purged newer ones. It now skips absent trees that are older than one in the trash.
 Another tester, a model, showed that this also skipped the trees that only a second backup had. It now applies only while a node is over half
 full, and warns (`test_merge_adds_older_trees_while_memory_is_plentiful`).
+
+**An unconfirmed lead.** A restore was reported to keep 2 of 30 trees under a long garbage delay, and to advise giving up the trash although a retry
+succeeded. In one run with one node of 128 MiB and a delay of an hour, the first attempt succeeded and kept 33 of 35.
