@@ -270,8 +270,14 @@ On `13959b1`, which has that fix, the same seed had **no violation** in 1,301,42
 their control stalled. The run covered 215,698 delivered locations, 3,410 removed trees and two recoveries. The longest write for P4 took 83 ms,
 49 ms under overload, and 333 ms with a paused destination.
 
-## In CI
+## An attempt to run it in CI
 
-`.ci/run` runs each fault once, beside the sanitizer build and the linters at idle priority. On a faster machine, both checks of relays had no
-evidence in two runs of two: the three replicas served the 80,000 reads/s themselves, so the plan named no relay. They now share one core
-during that experiment, which gave about 440 relayed answers in each of two runs. The checks and their limits are unchanged.
+Two runs of 7b1cf93 on a busy host failed, so `.ci/run` does not call it yet. Neither had a lost write or a wrong answer.
+
+- Both checks of relays had no evidence: on a faster machine the three replicas served the 80,000 reads/s themselves. Sharing one core was not
+  enough in a full run. With three busy loops on that core too, three runs of that experiment alone had 640 to 972 relayed answers.
+- The search for `max_staleness` took over 6 minutes, in a quadratic set-up. One key now takes 1 s instead of 42.
+- **P5 under overload missed in one of the two runs:** the p99 rose from 0.6 to 1.6 ms, in all three windows, and the control's from 78 to 107 µs.
+  The other run had 0.9 ms in both phases. The cause is not traced.
+
+A run takes 12 minutes, and uses about four cores. So CI should build the sanitizer preset and lint beside it, under `chrt --idle`.

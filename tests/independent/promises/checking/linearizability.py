@@ -42,6 +42,7 @@ class Search:
         self._known = sorted((extend_by_staleness(each) for each in operations
                               if each.result not in ("outcome_unknown", "unavailable")),
                              key=lambda each: each.invoked_ns)
+        self._mutations = [pair for pair in enumerate(self._known) if is_mutation(pair[1])]
         self._predecessor_masks = [self._compute_predecessor_mask(each) for each in self._known]
 
     def find_unexplained_operation(self) -> Optional[Operation]:
@@ -75,9 +76,8 @@ class Search:
         """A cached lookup follows its client's completed writes to the path or an ancestor."""
         if not lookup.details.get("max_staleness"):
             return 0
-        return sum(1 << index for index, write in enumerate(self._known)
-                   if write.client == lookup.client and is_mutation(write)
-                   and write.returned_ns < lookup.returned_ns
+        return sum(1 << index for index, write in self._mutations
+                   if write.client == lookup.client and write.returned_ns < lookup.returned_ns
                    and any(path and is_at_or_below(lookup.path, path)
                            for path in (write.path, write.destination)))
 

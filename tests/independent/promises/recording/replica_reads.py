@@ -15,7 +15,7 @@ from ..history import TIMEOUT_RESULTS
 from .client import RecordingClient
 from .context import Context
 from .grants import issue_credentials
-from .isolation import restrict_cores
+from .isolation import restrict_cores, run_process
 from .network import READER, PrivateNetwork, join_reader_group
 from .probes import create_directory_on_shard
 from .sessions import pause_nodes
@@ -29,6 +29,7 @@ FOLLOWER_ROUND_COUNT = 3
 FLOOD_RATE = 80_000
 FLOOD_DURATION_S = 20
 FLOOD_CLIENT_COUNT = 500
+BUSY_LOOP_COUNT = 3
 
 Link = tuple[int, int]
 
@@ -138,13 +139,21 @@ def flood_with_reads(context: Context, directory: str) -> Iterator[None]:
             trace_path.unlink()
 
 
+def run_busy_loop() -> None:
+    while True:
+        pass
+
+
 @contextmanager
 def share_core_among_replicas(context: Context, shard: int) -> Iterator[None]:
     """On a fast machine, the replicas would otherwise serve the flood without relays."""
     pids = dict(zip(context.cluster.nodes, context.cluster.list_pids()))
+    cores = [min(os.sched_getaffinity(0))]
     with ExitStack() as stack:
+        for _ in range(BUSY_LOOP_COUNT):
+            stack.enter_context(run_process(cores, run_busy_loop))
         for node in context.cluster.wait_until_serving()[shard]:
-            stack.enter_context(restrict_cores(pids[node], [min(os.sched_getaffinity(0))]))
+            stack.enter_context(restrict_cores(pids[node], cores))
         yield
 
 
