@@ -14,3 +14,6 @@ leave the transaction, and are stored at their own `close`.
 **Test.** `test_transaction_leaves_a_wrapped_file_to_its_close`.
 
 **Cost.** Two scans of the heap for a transaction that ends with open files.
+
+**A wrong first version** counted a closed `ParquetWriter` or `TarFile` too, and so lost its file, as a tester of the fix, a model, found. A holder
+must now say that it is open. **Open,** as an expected failure: the collector cannot see a buffered pyarrow stream, which holds the file in C++.

@@ -60,3 +60,6 @@ failed before.
 - A failed block went unnoticed below `AsyncExitStack`, and below the text wrapper of `simplecache`.
 - `finally: wrapper.close()` stores the file, as `except: file.close()` does. That is the program's own call, and it returns success, so
   discarding would lose confirmed data.
+
+A tester of these fixes, a model, found two bugs in them. The finalizer of an unclosed `ZipFileSystem` stored a partial archive; only that of a chained
+URL stores one now. And a `close` from `weakref.finalize` was taken for that of a wrapper's finalizer.

@@ -86,3 +86,11 @@ Three testers' scripts no longer reach their verdict *(run, at 5836f9d)*:
 | A late `garbage enable` configures a new shard | Its partition no longer begins between the command's two requests | Not an effect of that fix. With a delay of 0.25 s instead of 0.15 s, it reaches its case and passes |
 | A quota counts migrated entries twice | The second create fails with `unavailable` instead of `quota_exceeded` | **A partial fix.** The wrong answer is gone, but the create still fails at 60% of the limit. `SumThatRepeatsAPartitionRefusesOnlyAsRetryable` is the expected failure |
 | A former member restores a freed file | `recover-shard` refuses the former voter, and names `--accept-freed-data` | A right fix: no surviving node knows what was freed |
+
+## Triggers and the count of branches
+
+Reviewed by a model that wrote neither change, by reading.
+
+- f12804f4: no assertion changed. The trigger of `test_verify.py` no longer accepts a crash of `export`. Two triggers of `test_bench_run.py` now accept
+  status 1, which a rename causes, and lose an incidental check for repeated paths.
+- 8b59a8c2: as strict. The timeout is 900 s again, and seeds 1 to 800 still run under the sanitizers. Only the count of their branches does not.

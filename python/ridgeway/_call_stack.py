@@ -126,7 +126,8 @@ def _is_arrow_closed_by_native_finalizer(symbols: bytes) -> bool:
         return True
     # The functions of the cycle collector have no dynamic symbols.
     return ((_native.is_thread_collecting() or sys.is_finalizing())
-            and all(frame.f_code.co_name != "__del__" for frame in _walk_callers()))
+            and all(frame.f_code.co_name != "__del__" and _get_package(frame) != "weakref"
+                    for frame in _walk_callers()))
 
 
 def is_called_by_finalizer() -> bool:

@@ -7,7 +7,8 @@ import errno
 import gc
 import threading
 import weakref
-from collections.abc import Callable, Coroutine, Generator
+import zipfile
+from collections.abc import Callable
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
@@ -34,16 +35,21 @@ def _get_current_owner() -> _Owner:
     return _Owner(get_fork_count(), threading.current_thread(), task)
 
 
+def _is_open_wrapper(holder: object) -> bool:
+    if not hasattr(type(holder), "close") or isinstance(holder, TextWriter):
+        return False
+    return (getattr(holder, "closed", None) is False or getattr(holder, "is_open", None) is True
+            or isinstance(holder, zipfile.ZipFile))  # A closed ZipFile holds no file.
+
+
 def _find_wrapped_file_ids(files: list[FileWriter]) -> set[int]:
-    """The result has the `id` of each open file that is an attribute of an object with `close`."""
+    """The result has the `id` of each open file that is an attribute of an open wrapper."""
     open_files = [file for file in files if not file.closed]
     if not open_files:
         return set()
     holders = gc.get_referrers(*open_files)
     holders += gc.get_referrers(*(each for each in holders if isinstance(each, dict)))
-    attributes = gc.get_referents(*(
-        each for each in holders if hasattr(type(each), "close")
-        and not isinstance(each, (TextWriter, Generator, Coroutine))))
+    attributes = gc.get_referents(*filter(_is_open_wrapper, holders))
     attributes += gc.get_referents(*(each for each in attributes if isinstance(each, dict)))
     return set(map(id, attributes))
 

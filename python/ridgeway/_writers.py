@@ -70,6 +70,7 @@ class FileWriter(io.BufferedIOBase):
         self._finalizer_call_site: tuple[int, int] | None = None
         self._writable_call_site: tuple[int, int] | None = None
         self._is_archive = is_called_by_zip_file_system("__init__")
+        self._has_member_block_ended = False
         callers = list_fsspec_callers()
         self._is_in_open_file = OpenFile.__enter__.__code__ in callers
         self._is_in_block = self._is_in_open_file and OpenFile.open.__code__ not in callers
@@ -135,14 +136,17 @@ class FileWriter(io.BufferedIOBase):
             with self._discard_on_error():
                 self._output.write(data)
             self._offset += len(data)
-        if self._is_archive and sys.exc_info()[1] and find_wrapper_exception("zipfile"):
-            self._error = OSError(errno.ECANCELED, "the block of a member has failed", self.path)
+        if self._is_archive and list_wrapper_exits("zipfile"):
+            self._has_member_block_ended = True
+            if find_wrapper_exception("zipfile") is not None:
+                self._error = OSError(errno.ECANCELED, "a member's block has failed", self.path)
         return len(data)
 
     def flush(self) -> None:
         """ZipFileSystem.close ends with this call. It closes its file never, or in a finalizer."""
         super().flush()
-        if self._is_archive and is_called_by_zip_file_system("close"):
+        if (self._is_archive and is_called_by_zip_file_system("close")
+                and not self._is_archive_abandoned()):
             self._is_archive = False
             self._finish()
 
@@ -169,7 +173,8 @@ class FileWriter(io.BufferedIOBase):
         If another context manager calls it after an exception, the file's own block decides.
         """
         finalizer_call_site, self._finalizer_call_site = self._finalizer_call_site, None
-        if finalizer_call_site in list_call_sites() or is_called_by_finalizer():
+        if (finalizer_call_site in list_call_sites() or is_called_by_finalizer()
+                or self._is_archive_abandoned()):
             return
         error = find_wrapper_exception()
         if OpenFile.__exit__.__code__ in list_fsspec_callers():
@@ -227,6 +232,11 @@ class FileWriter(io.BufferedIOBase):
         self._object.delete_object()
         with contextlib.suppress(Exception):
             self._output.close()
+
+    def _is_archive_abandoned(self) -> bool:
+        """The archive of a chained URL is complete, although only a finalizer closes it."""
+        return (self._is_archive and not self._has_member_block_ended
+                and is_called_by_zip_file_system("__del__"))
 
     def _check_open(self) -> None:
         if self.closed:

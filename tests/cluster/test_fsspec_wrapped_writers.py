@@ -123,12 +123,14 @@ def test_exit_of_a_parquet_writer_decides_by_its_own_exception(file_system, path
     ("del file; gc.collect(); sys.exit()", False),
     ("text.close()", True),
     ("Owner()", True),
+    ("owner = io.BytesIO(); owner.cycle = owner; weakref.finalize(owner, text.close); del owner; "
+     "gc.collect()", True),
     ("owner = Owner(); owner.cycle = owner; del owner; gc.collect()", True)])
 def test_text_wrapper_of_a_pyarrow_stream_stores_only_if_the_program_closes_it(
         file_system, path, compression, statement, is_stored):
     pytest.importorskip("pyarrow")
     program = f"""
-import gc, io, pickle, sys, pyarrow
+import gc, io, pickle, sys, weakref, pyarrow
 class Owner:
     def __del__(self):
         text.close()

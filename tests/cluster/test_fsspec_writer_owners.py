@@ -10,6 +10,7 @@ import os
 import pickle
 import subprocess
 import sys
+import tarfile
 import time
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +19,7 @@ from unittest import mock
 import fsspec
 import pytest
 
+from expected_failure import convert_setup_assertions
 from test_fsspec_writers import count_objects, file_system, path
 
 __all__ = ["file_system", "path"]  # Fixtures.
@@ -40,6 +42,35 @@ def test_transaction_leaves_a_wrapped_file_to_its_close(file_system, path, wrap_
     assert decode(file_system.cat(path)) == b"row"
 
 
+def test_transaction_commits_the_file_of_a_closed_archive(file_system, path):
+    with file_system.transaction:
+        with tarfile.open(fileobj=file_system.open(path, "wb"), mode="w") as archive:
+            archive.addfile(tarfile.TarInfo("member"))
+    assert file_system.cat(path).startswith(b"member")
+
+
+def test_transaction_commits_the_file_of_a_closed_parquet_writer(file_system, path):
+    schema = pytest.importorskip("pyarrow").schema([("column", "int64")])
+    parquet = pytest.importorskip("pyarrow.parquet")
+    with file_system.transaction:
+        writer = parquet.ParquetWriter(file_system.open(path, "wb"), schema)
+        writer.close()
+    assert file_system.cat(path).endswith(b"PAR1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file's holder is a C++ object")
+def test_transaction_does_not_truncate_the_file_of_an_open_pyarrow_stream(request):
+    pyarrow = pytest.importorskip("pyarrow")
+    with convert_setup_assertions():
+        file_system, path = map(request.getfixturevalue, ["file_system", "path"])
+    with file_system.transaction:
+        stream = pyarrow.output_stream(file_system.open(path, "wb"), buffer_size=4096)
+        stream.write(b"new")
+    with contextlib.suppress(ValueError):
+        stream.close()
+    assert file_system.cat(path) == b"new"
+
+
 def read_member(file_system, path):
     return zipfile.ZipFile(io.BytesIO(file_system.cat(path))).read("member")
 
@@ -50,6 +81,15 @@ def test_close_of_a_zip_file_system_stores_the_archive(file_system, path):
     assert file_system.cat(path) == b"old"
     archive.close()
     assert read_member(file_system, path) == b"new"
+
+
+def test_unclosed_zip_file_system_keeps_the_file_and_warns(file_system, path):
+    archive = fsspec.filesystem("zip", fo=fsspec.core.OpenFile(file_system, path, "wb"), mode="w")
+    archive.pipe_file("member", b"partial")
+    with pytest.warns(RuntimeWarning, match="was not closed"):
+        del archive
+        gc.collect()
+    assert file_system.cat(path) == b"old"
 
 
 @pytest.mark.filterwarnings("ignore")
