@@ -273,7 +273,7 @@ void WriteService::StartWrite(PendingWrite& write, std::string_view encoded) {
   } else if (request_.operation == Operation::kRename) {
     StartRename(write, encoded);
   } else if (ExceedsGarbageShare(request_)) {
-    RIDGEWAY_COVER("garbage.share_exceeded");
+    RIDGEWAY_COVER("memory.garbage_share_exceeded");
     Propose(write, encoded, /*refuse_on_conflict=*/false, {}, /*has_remote_entries=*/false,
             ErrorCode::kNoSpace);
   } else {
