@@ -88,8 +88,8 @@ void QuotaMonitor::LogUsages(const QuotaPointer& quota, const pb::QuotaState& st
 
 void QuotaMonitor::ReadQuota(const Partition& partition, ShardReplyCallback respond) {
   const QuotaPointer& quota = TrackQuota(partition);
-  quota->readers.push_back(
-      {quota->aggregator.round() + 1, context_.loop.Now() + kMaxReadTime, std::move(respond)});
+  quota->readers.push_back({partition.prefix, partition.version, quota->aggregator.round() + 1,
+                            context_.loop.Now() + kMaxReadTime, std::move(respond)});
   HoldsWholeSubtree(partition) ? RequestRound(quota) : RequestEarlyRound(quota->directory_id);
 }
 
@@ -174,6 +174,14 @@ void QuotaMonitor::EvaluateReplies(PolledQuota& quota) {
   const TimePoint now = context_.loop.Now();
   const bool needs_early_round = quota.aggregator.SumReplies(now);
   for (Reader& reader : std::exchange(quota.readers, {})) {
+    if (reader.path != partition->prefix) {
+      reader.respond(CommandResult::FromOutcome(pb::ShardReply::CONFLICT, "the quota moved").reply);
+      continue;
+    }
+    // The directory may have had another path during the earlier rounds.
+    if (std::exchange(reader.partition_version, partition->version) != partition->version) {
+      reader.first_round = quota.aggregator.round() + 1;
+    }
     const bool is_settled = quota.aggregator.IsSettledSince(reader.first_round);
     if (!is_settled && now < reader.deadline) {
       quota.readers.push_back(std::move(reader));

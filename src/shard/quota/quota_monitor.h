@@ -34,6 +34,8 @@ class QuotaMonitor {
 
  private:
   struct Reader {
+    std::string path;
+    uint64_t partition_version = 0;  // Before `first_round`.
     uint64_t first_round = 0;
     TimePoint deadline;
     ShardReplyCallback respond;

@@ -460,6 +460,18 @@ INSTANTIATE_TEST_SUITE_P(SourceOrDestination, QuotaHandoverTest,
                          testing::Combine(testing::Values(2, 5), testing::Bool(),
                                           testing::Values(60, 600)));
 
+TEST_F(QuotaTest, ReadDoesNotFollowARenameOfItsDirectory) {
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 100}), kOk);
+  const Future read = test_.StartOnLoop([](AsyncClient& client, const auto& done) {
+    client.GetQuota("/team", [done](const auto& quota) { done(quota.code()); });
+  });
+  test_.simulator().RunFor(5ms);
+  ASSERT_EQ(Rename("/team", "/renamed"), kOk);
+  ASSERT_FALSE(read->has_value());
+  ASSERT_EQ(SetQuota("/renamed", {.entry_count = 200}), kOk);
+  EXPECT_EQ(test_.Wait(read), kNotFound);
+}
+
 TEST_F(QuotaTest, ChangeReturnsItsQuotaWhileTheDirectoryMigrates) {
   ASSERT_EQ(SetQuota("/team", {.entry_count = 100}), kOk);
   for (uint64_t limit = 101; limit < 120; ++limit) {
