@@ -17,3 +17,7 @@ and while the controller has no leader.
 
 **Expected failure.** `LeaderlessControllerTest.KnownIssueFailedShardBlocksTheFormerPathOfItsDirectory`. Dropping the calls to the controller does not
 show it: the test must stop the controller's majority.
+
+**An attempt without the controller** is in `route-verifier.patch`, and is not applied. A node probes the shard of a slow call, and after 500 ms of silence
+asks the parent's shard and drops an obsolete route. The scenario and cluster simulations pass, but no random seeds or real clusters ran. A write that
+was already sent to the failed shard still times out.

@@ -65,7 +65,7 @@ A second reviewer, a model that wrote none of these changes, read every changed 
 | --- | --- |
 | `test_majority_resumes_through_a_seed_with_an_empty_disk` gives its client a member as the seed | Right for the nodes, and documented. But it **dropped a case that fails again** *(run)*, against "one reachable seed is enough". That case is now an expected failure in test_known_issues_empty_seed.py |
 | `ControlRequestDoesNotWaitForAPausedSeed` sends `drain --cancel` instead of `balancer off` | Accepted: the same limit, and still a change of the controller. `balancer off` needs the paused node's confirmation, so it does wait |
-| `MigrationEndsWithSlowDisks` allows 120 syncs instead of 60 s | Stricter at 300 ms (36 s), and **looser at 1.2 s** (144 s), where a whole repeated attempt could now pass. It still checks that the migration ends |
+| `MigrationEndsWithSlowDisks` allows 120 syncs instead of 60 s | Stricter at 300 ms (36 s), and **looser at 1.2 s** (144 s), where a whole repeated attempt could now pass. Undone: the limit is 60 s again. The command takes 54 to 56 s with eight seeds |
 | `EntryOfAnEarlierTermIsNotCommittedByCountingReplicas` drops only appends | As strict: votes now have a payload too |
 | `UnwitnessedRollbackTest` expects `has_resumed_from_old_disk` only while that node runs | As strict: only the new cases stop it |
 | The migration's memory test has a fixture in which only the source's leader is full | Stricter: it asserts the result, and a second test asserts the abort |
