@@ -16,7 +16,6 @@ namespace {
 
 constexpr std::string_view kPrefix = "position-";
 constexpr size_t kDigitCount = 16;
-constexpr uint64_t kUnknownIdentity = 0;
 
 struct NameFields {
   uint64_t position = 0;
@@ -36,6 +35,12 @@ std::optional<NameFields> ParseName(const std::string& name) {
   return name == FormatName(fields) ? std::optional(fields) : std::nullopt;
 }
 
+// Without one, the identity of a file may change although the file is the original.
+bool HasPersistentHandle(FileSystem& file_system, const std::string& name) {
+  const auto file = file_system.Open(name, FileSystem::OpenMode::kExisting);
+  return file.ok() && !(*file)->GetPersistentHandle().empty();
+}
+
 }  // namespace
 
 Result<PositionFile::Evidence> PositionFile::CheckLog(uint64_t position) {
@@ -48,10 +53,12 @@ Result<PositionFile::Evidence> PositionFile::CheckLog(uint64_t position) {
     previous_names_.push_back(name);
     is_copy |= fields->position > position;
     const Result<uint64_t> hash = HashIdentity(name, FileSystem::OpenMode::kExisting);
-    if (!hash.ok() || *hash == kUnknownIdentity || fields->identity_hash == kUnknownIdentity)
-      continue;
-    is_copy |= *hash != fields->identity_hash;
-    evidence = Evidence::kOriginal;
+    if (!hash.ok()) continue;
+    if (*hash == fields->identity_hash) {
+      evidence = Evidence::kOriginal;
+    } else {
+      is_copy |= HasPersistentHandle(file_system_, name);
+    }
   }
   if (is_copy) return Evidence::kCopy;
   return previous_names_.size() == 1 ? evidence : Evidence::kNone;
@@ -84,12 +91,10 @@ Result<uint64_t> PositionFile::HashIdentity(const std::string& name, FileSystem:
   RIDGEWAY_ASSIGN_OR_RETURN(file, file_system_.Open(name, mode));
   file->MarkAsOriginal();  // Takes the change time out of the identity.
   RIDGEWAY_ASSIGN_OR_RETURN(identity, file->GetIdentity());
-  if (identity.birth_time_ns != 0) {
-    return XXH64(&identity.inode, sizeof(identity.inode), identity.birth_time_ns);
-  }
-  // The inode number alone is no evidence: a restore that deletes the file may get it again.
-  const std::string handle = file->GetPersistentHandle();
-  return handle.empty() ? kUnknownIdentity : XXH64(handle.data(), handle.size(), identity.inode);
+  // A restore that deletes the file may get its inode number again.
+  const std::string handle = identity.birth_time_ns == 0 ? file->GetPersistentHandle() : "";
+  if (!handle.empty()) return XXH64(handle.data(), handle.size(), identity.inode);
+  return XXH64(&identity.inode, sizeof(identity.inode), identity.birth_time_ns);
 }
 
 }  // namespace ridgeway::wal

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/fs.h>
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
@@ -132,6 +134,10 @@ class LinuxFile final : public File {
 
   // The handle contains the inode's generation number, on NFS within the server's handle.
   std::string GetPersistentHandle() override {
+    struct statfs file_system {};
+    if (fstatfs(descriptor_.get(), &file_system) != 0 || file_system.f_type == FUSE_SUPER_MAGIC) {
+      return {};  // A handle of FUSE lasts only while the kernel caches the inode.
+    }
     alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> buffer{};
     auto* handle = reinterpret_cast<file_handle*>(buffer.data());
     handle->handle_bytes = MAX_HANDLE_SZ;
