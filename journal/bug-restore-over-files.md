@@ -19,7 +19,8 @@ On ZFS and NFS, no attribute of a file tells `chown` from `cp -a`. But a restore
 commit, and the name has the position and that file's own identity. This also detects `cp` without `-a`. A marker that is written at a clean stop was rejected, since containers run `chown` after a crash too.
 `rsync --inplace --delete` still passed in two ways, both shown on the simulated disk only. Without birth times, the new file could get the old inode number; the name now covers the file handle, which has the inode's generation. And
 a new file counted as no evidence, so a restore that set no times passed; it now shows a copy.
-What it misses: a restore that deletes newer files and sets no times, where files have neither birth times nor handles (there `chown` counts as a copy); and a backup from the last 100 ms of commits before a power loss.
+A tester of the fixes, a model, showed that an intact directory on FUSE then counted as a copy, so a majority did not resume. FUSE handles are now ignored, and without a handle the earlier rule applies. Only the tester's script covers that.
+What it misses: a restore that deletes newer files where there are no handles (`KnownIssueRestoreWithoutHandlesPassesForTheOriginal`); and a backup from the last 100 ms of commits before a power loss.
 
 **Tests.** `OriginalMarkTest`, `PositionFileTest`, `tests/cluster/test_old_disks.py` and `LinuxFileSystemTest.IdentityOfAMarkedFileChangesWhenACopyOverwritesIt`.
 
