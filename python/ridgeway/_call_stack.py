@@ -21,6 +21,9 @@ from ridgeway import _native
 # The context managers of these packages close their file however the block has ended.
 _WRAPPER_PACKAGES = {"codecs", "contextlib", "fsspec", "pandas", "pyarrow", "torch"}
 
+# The compressors and archive writers of these packages do not close a file that they were passed.
+_ENCODER_PACKAGES = ("bz2", "gzip", "lzma", "pyarrow", "tarfile", "zipfile")
+
 # arrow::io::internal::CloseFromDestructor, which Arrow's buffered and compressed streams call.
 _ARROW_DESTRUCTOR_SYMBOL = b"5arrow2io8internal19CloseFromDestructor"
 _ARROW_CLOSE_SYMBOL = b"5arrow2py14PyOutputStream5Close"
@@ -110,6 +113,18 @@ def is_called_by_zip_file_system(method_name: str) -> bool:
     return any(frame.f_globals["__name__"] == "fsspec.implementations.zip"
                and frame.f_code.co_name == method_name
                for frame in _list_callers_in("fsspec", "zipfile"))
+
+
+def is_called_by_encoder_close(file: object) -> bool:
+    """True if the program, and no finalizer, closes an encoder that writes directly to `file`."""
+    frames = {frame.f_code.co_name: frame
+              for frame in reversed(_list_callers_in(*_ENCODER_PACKAGES))}
+    if "close" not in frames or "__del__" in frames:
+        return False
+    variables = frames["close"].f_locals
+    attributes = getattr(variables.get("self"), "__dict__", {})
+    return (not attributes.get("_finalizing")  # Set by the finalizer of io.IOBase.
+            and any(value is file for value in (*variables.values(), *attributes.values())))
 
 
 def list_call_sites() -> list[tuple[int, int]]:

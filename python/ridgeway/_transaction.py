@@ -4,10 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import errno
-import gc
 import threading
 import weakref
-import zipfile
 from collections.abc import Callable
 from pathlib import PurePosixPath
 from typing import NamedTuple
@@ -15,7 +13,7 @@ from typing import NamedTuple
 import fsspec.transaction
 
 from ridgeway._native import get_fork_count
-from ridgeway._writers import FileWriter, TextWriter
+from ridgeway._writers import FileWriter
 
 
 class _Owner(NamedTuple):
@@ -35,25 +33,6 @@ def _get_current_owner() -> _Owner:
     return _Owner(get_fork_count(), threading.current_thread(), task)
 
 
-def _is_open_wrapper(holder: object) -> bool:
-    if not hasattr(type(holder), "close") or isinstance(holder, TextWriter):
-        return False
-    return (getattr(holder, "closed", None) is False or getattr(holder, "is_open", None) is True
-            or isinstance(holder, zipfile.ZipFile))  # A closed ZipFile holds no file.
-
-
-def _find_wrapped_file_ids(files: list[FileWriter]) -> set[int]:
-    """The result has the `id` of each open file that is an attribute of an open wrapper."""
-    open_files = [file for file in files if not file.closed]
-    if not open_files:
-        return set()
-    holders = gc.get_referrers(*open_files)
-    holders += gc.get_referrers(*(each for each in holders if isinstance(each, dict)))
-    attributes = gc.get_referents(*filter(_is_open_wrapper, holders))
-    attributes += gc.get_referents(*(each for each in attributes if isinstance(each, dict)))
-    return set(map(id, attributes))
-
-
 class PendingFiles:
     def __init__(self) -> None:
         self.files: list[tuple[FileWriter, _Owner]] = []
@@ -63,19 +42,28 @@ class PendingFiles:
     def add_file(self, file: FileWriter) -> None:
         self.files.append((file, _get_current_owner()))
         if self._commits is not None:
-            file.end_transaction(self._commits, is_owner=False)
+            file.end_transaction(self._commits)
+
+    def prepare_commit(self, transaction_owner: _Owner) -> None:
+        """Discards all files and raises if `transaction_owner` or the caller has left one open."""
+        owners = (transaction_owner, _get_current_owner())
+        try:
+            for file, owner in list(self.files):
+                if owner in owners:
+                    file.prepare_commit()
+        except BaseException:
+            self.complete(commits=False)
+            raise
 
     def complete(self, commits: bool) -> None:
         self._commits = commits
         files = iter(list(self.files))
         try:
-            wrapped_file_ids = _find_wrapped_file_ids([file for file, _ in self.files if commits])
-            for file, owner in files:
-                file.end_transaction(
-                    commits, owner == _get_current_owner() and id(file) not in wrapped_file_ids)
+            for file, _ in files:
+                file.end_transaction(commits)
         finally:
             for file, _ in files:
-                file.end_transaction(commits=False, is_owner=False)
+                file.end_transaction(commits=False)
 
 
 class Transaction(fsspec.transaction.Transaction):
@@ -111,7 +99,7 @@ class Transaction(fsspec.transaction.Transaction):
             return self._complete_transaction(owner, commits=exception_type is None)
         first_file_index = pending.first_file_indexes.pop()
         while exception_type is not None and len(pending.files) > first_file_index:
-            pending.files.pop()[0].end_transaction(commits=False, is_owner=False)
+            pending.files.pop()[0].end_transaction(commits=False)
 
     def _find_owner(self, is_eligible: Callable[[_Owner, PendingFiles], bool]) -> _Owner:
         """Prefers the caller's own transaction, and then the one in which its event loop runs."""
@@ -167,6 +155,8 @@ class Transaction(fsspec.transaction.Transaction):
 
     def _complete_transaction(self, owner: _Owner, commits: bool) -> None:
         pending = self._pending.pop(owner, PendingFiles())
+        if commits:
+            pending.prepare_commit(owner)
         outer = self._pending.get(owner._replace(task=None))
         if commits and outer and outer.first_file_indexes:
             outer.files += pending.files

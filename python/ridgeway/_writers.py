@@ -18,9 +18,9 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ridgeway import Location
 from ridgeway._call_stack import (count_failed_blocks, find_wrapper_exception,
-                                  is_called_by_finalizer, is_called_by_wrapper,
-                                  is_called_by_zip_file_system, list_call_sites,
-                                  list_fsspec_callers, list_wrapper_exits)
+                                  is_called_by_encoder_close, is_called_by_finalizer,
+                                  is_called_by_wrapper, is_called_by_zip_file_system,
+                                  list_call_sites, list_fsspec_callers, list_wrapper_exits)
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._finalizers import call_after_other_finalizers
@@ -72,8 +72,9 @@ class FileWriter(io.BufferedIOBase):
         self._is_archive = is_called_by_zip_file_system("__init__")
         self._has_member_block_ended = False
         callers = list_fsspec_callers()
-        self._is_in_open_file = OpenFile.__enter__.__code__ in callers
-        self._is_in_block = self._is_in_open_file and OpenFile.open.__code__ not in callers
+        self._is_in_block = (OpenFile.__enter__.__code__ in callers
+                             and OpenFile.open.__code__ not in callers)
+        self._ends_with_trailer = False  # Tracked only in a transaction.
         self._lock = threading.RLock()  # Orders writes, `close` and the end of a transaction.
 
     @property
@@ -136,6 +137,8 @@ class FileWriter(io.BufferedIOBase):
             with self._discard_on_error():
                 self._output.write(data)
             self._offset += len(data)
+            self._ends_with_trailer = (not self.autocommit and is_called_by_encoder_close(self)
+                                       and count_failed_blocks() <= self._failed_block_count)
         if self._is_archive and list_wrapper_exits("zipfile"):
             self._has_member_block_ended = True
             if find_wrapper_exception("zipfile") is not None:
@@ -192,17 +195,26 @@ class FileWriter(io.BufferedIOBase):
         else:
             self._finish()
 
-    def end_transaction(self, commits: bool, is_owner: bool) -> None:
-        """`is_owner` is False if another thread or task, or a wrapper, may have more to write."""
+    def prepare_commit(self) -> None:
+        """Raises if the file is open outside a `with` block: a wrapper may still buffer data."""
         with self._lock:
-            is_in_use = self._is_in_block or (not self.closed
-                                              and (self._is_in_open_file or not is_owner))
+            if self.closed or self._is_in_block:
+                return
+            if not self._ends_with_trailer:
+                raise OSError(errno.EBUSY, "the transaction was discarded because a file is still "
+                              "open; close it before the transaction ends", self.path)
+            self._close_object()
+
+    def end_transaction(self, commits: bool) -> None:
+        """With `commits`, a file that is still in use is stored at its own `close`."""
+        with self._lock:
+            is_in_use = self._is_in_block or not self.closed
             if commits and is_in_use and self.is_pending():
                 self.autocommit = True
             elif commits:
                 self.commit()
             elif self.is_pending():
-                if is_in_use or not self.closed:
+                if is_in_use:
                     self._error = OSError(errno.ECANCELED, "the file's transaction has failed",
                                           self.path)
                 self.discard()
@@ -287,9 +299,7 @@ class TextWriter(io.TextIOWrapper):
 
     def __init__(self, writer: FileWriter, **options: Any) -> None:
         self._writer = writer
-        # A transaction commits `writer` even if this file is still open.
-        super().__init__(writer, write_through=not writer.autocommit,  # type: ignore[arg-type]
-                         **options)
+        super().__init__(writer, **options)  # type: ignore[arg-type]
 
     def __enter__(self) -> TextWriter:
         self._writer.__enter__()

@@ -238,15 +238,6 @@ def test_transaction_publishes_no_file_that_another_thread_still_writes(file_sys
     assert file_system.cat(path) == (b"old" if fails else b"first half, second half")
 
 
-def test_transaction_publishes_no_file_whose_text_is_still_buffered(file_system, path):
-    with file_system.transaction:
-        file = fsspec.core.OpenFile(file_system, path, "w").open()
-        file.write("new")
-    assert file_system.cat(path) == b"old"
-    file.close()
-    assert file_system.cat(path) == b"new"
-
-
 def test_interpreter_exits_with_an_open_writer_of_an_asynchronous_store(cluster, path, tmp_path):
     (tmp_path / "remote_store.py").write_text("""
 import asyncio, fsspec.asyn

@@ -1,10 +1,8 @@
 """An fsspec writer that another object owns: a buffer, an archive, a cache or a program's class."""
 
 import asyncio
-import bz2
 import contextlib
 import gc
-import gzip
 import io
 import os
 import pickle
@@ -19,27 +17,9 @@ from unittest import mock
 import fsspec
 import pytest
 
-from expected_failure import convert_setup_assertions
 from test_fsspec_writers import count_objects, file_system, path
 
 __all__ = ["file_system", "path"]  # Fixtures.
-
-
-@pytest.mark.parametrize("wrap_file, data, decode", [
-    (io.TextIOWrapper, "row", bytes), (io.BufferedWriter, b"row", bytes),
-    (lambda file: gzip.open(file, "wb"), b"row", gzip.decompress),
-    (lambda file: bz2.open(file, "wb"), b"row", bz2.decompress)])
-def test_transaction_leaves_a_wrapped_file_to_its_close(file_system, path, wrap_file, data, decode):
-    with file_system.transaction:
-        file = file_system.open(path, "wb")
-        wrapper = wrap_file(file)
-        wrapper.write(data)
-        unwrapped_file = file_system.open(f"{path}-unwrapped", "wb")
-        unwrapped_file.write(b"all")
-    assert (file_system.cat(path), file_system.cat(f"{path}-unwrapped")) == (b"old", b"all")
-    wrapper.close()
-    file.close()
-    assert decode(file_system.cat(path)) == b"row"
 
 
 def test_transaction_commits_the_file_of_a_closed_archive(file_system, path):
@@ -56,19 +36,6 @@ def test_transaction_commits_the_file_of_a_closed_parquet_writer(file_system, pa
         writer = parquet.ParquetWriter(file_system.open(path, "wb"), schema)
         writer.close()
     assert file_system.cat(path).endswith(b"PAR1")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file's holder is a C++ object")
-def test_transaction_does_not_truncate_the_file_of_an_open_pyarrow_stream(request):
-    pyarrow = pytest.importorskip("pyarrow")
-    with convert_setup_assertions():
-        file_system, path = map(request.getfixturevalue, ["file_system", "path"])
-    with file_system.transaction:
-        stream = pyarrow.output_stream(file_system.open(path, "wb"), buffer_size=4096)
-        stream.write(b"new")
-    with contextlib.suppress(ValueError):
-        stream.close()
-    assert file_system.cat(path) == b"new"
 
 
 def read_member(file_system, path):

@@ -112,14 +112,6 @@ def test_each_close_after_a_failed_write_raises(file_system, path, mode, data):
     assert file_system.cat(path) == b"old"
 
 
-def test_transaction_commits_all_text_of_an_open_file(file_system, path):
-    with file_system.transaction:
-        file = file_system.open(path, "w", compression="gzip")
-        file.write("new")
-    with file_system.open(path, compression="gzip") as reader:
-        assert reader.read() == b"new"
-
-
 @pytest.mark.parametrize("calls_client", [False, True])
 def test_interrupted_close_keeps_its_object(cluster, file_system, path, tmp_path, calls_client):
     create = file_system.client.create
