@@ -1,4 +1,4 @@
-# A repeated restore copied live files into the trash without a warning
+# A repeated restore copied live files into the trash
 
 **Found by** the tools tester, a model.
 
@@ -7,10 +7,13 @@ its purge delivered the locations of live files.
 
 **Cause.** With the queue off, the restore compared only the paths of the cluster's trash with those that it restored.
 
-**Fix.** Before `--merge` creates trashed trees, it compares their locations with those of all files, and names a file that shares one. It still
-creates the tree: files may share locations while the queue is off, and a refusal would keep a backup with such files from resuming. With the queue
-on, it refuses as before.
+**First attempt.** A warning that named a file with such a location. The tree was still created, so that was no fix. A refusal of every shared
+location would keep a backup whose own files share one from resuming.
 
-**Test.** `test_merge_reports_a_trashed_tree_whose_files_are_live`.
+**Fix.** Before `--merge` creates trashed trees, it finds the backup's locations that the cluster has at a path where the backup does not, live or in
+a newer tree of the trash. It skips and names each tree with such a location, unless the tree is still staged. With the queue on, it refuses as before.
 
-**Cost.** Such a restore reads the backup once more, and the whole namespace.
+**Tests.** `test_merge_skips_a_tree_that_a_user_has_restored` fails without the fix. `test_merge_resumes_a_backup_whose_own_files_share_a_location`
+guards against a refusal.
+
+**Cost.** Such a restore reads the whole namespace, and the backup once or twice more. It needs 24 bytes for each location, as with the queue on.

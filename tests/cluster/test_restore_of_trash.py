@@ -79,15 +79,40 @@ def test_quota_of_the_root_does_not_count_the_restored_trash(create_cluster, tmp
         client.create("/live/next")
 
 
-def test_merge_reports_a_trashed_tree_whose_files_are_live(create_cluster, tmp_path):
+@pytest.mark.parametrize("removes_again", [False, True])
+def test_merge_skips_a_tree_that_a_user_has_restored(create_cluster, tmp_path, removes_again):
     source, target = create_cluster(node_count=1), create_cluster(node_count=1)
     with ridgeway.Client(source.config_path, timeout=60) as client:
-        client.mkdir("/data")
-        client.create("/data/file", locations=[(17, 1)])
-        client.remove_tree("/data")
+        for index, path in enumerate(["/data", "/other"]):
+            client.mkdir(path)
+            client.create(f"{path}/file", locations=[(17, index)])
+            client.remove_tree(path)
     source.run("backup", tmp_path / "backup")
-    assert "location" not in target.run("restore", tmp_path / "backup", "--merge").stderr
+    target.run("restore", tmp_path / "backup")
     with ridgeway.Client(target.config_path, timeout=60) as client:
-        client.restore_trash(client.list_trash()[0].id, "/restored")
-    result = target.run("restore", tmp_path / "backup", "--merge")
-    assert "location 17:1 belongs to" in result.stderr and "/restored/file" in result.stderr
+        ids = {tree.path: tree.id for tree in client.list_trash()}
+        client.restore_trash(ids["/data"], "/restored")
+        client.purge_trash(ids["/other"])
+        if removes_again:
+            client.remove_tree("/restored")
+        result = target.run("restore", tmp_path / "backup", "--merge")
+        trashed_paths = sorted(tree.path for tree in client.list_trash())
+        assert trashed_paths == ["/other"] + ["/restored"] * removes_again
+        assert [entry.name for entry in client.list("/")] == ["restored"] * (not removes_again)
+    assert "skipping" in result.stderr and "17:0" in result.stderr
+
+
+def test_merge_resumes_a_backup_whose_own_files_share_a_location(create_cluster, tmp_path):
+    source, target = create_cluster(node_count=1), create_cluster(node_count=1)
+    with ridgeway.Client(source.config_path, timeout=60) as client:
+        for path in ["/live", "/first", "/second"]:
+            client.mkdir(path)
+            client.create(f"{path}/file", locations=[(17, 1)])
+        client.remove_tree("/first")
+        client.remove_tree("/second")
+    source.run("backup", tmp_path / "backup")
+    target.run("restore", tmp_path / "backup")
+    with ridgeway.Client(target.config_path, timeout=60) as client:
+        client.purge_trash(next(tree.id for tree in client.list_trash() if tree.path == "/second"))
+        target.run("restore", tmp_path / "backup", "--merge")
+        assert sorted(tree.path for tree in client.list_trash()) == ["/first", "/second"]

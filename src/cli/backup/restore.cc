@@ -4,6 +4,7 @@
 #include "base/errors.h"
 #include "cli/backup/backup_quotas.h"
 #include "cli/backup/cluster_metadata.h"
+#include "cli/backup/duplicate_trees.h"
 #include "cli/backup/restore_source.h"
 #include "cli/backup/restored_locations.h"
 #include "cli/backup/trash_staging.h"
@@ -106,24 +107,6 @@ Status ReportTrashedCopy(Client& client, const RestoreScope& scope,
   return Status();
 }
 
-// A user may have restored one of `trees` from the trash since an earlier attempt created it.
-Status ReportSharedTrashLocation(Session& session, const BackupReader& backup, RestoreScope scope,
-                                 const std::vector<StagedTree>& trees) {
-  if (trees.empty()) return Status();
-  for (const StagedTree& tree : trees) scope.selected_tree_ids.insert(tree.id);
-  RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
-  RestoredLocations locations;
-  RIDGEWAY_RETURN_IF_ERROR(VerifyBackup(*source, scope, &locations).status());
-  locations.Sort();
-  const Status status = locations.ObserveNamespace(session);
-  if (status.ok()) return Status();
-  PrintMessage(
-      "warning: the backup's trash may have the locations of existing files; purge such "
-      "trees before you enable the garbage queue: " +
-      status.message());
-  return Status();
-}
-
 Status RecordRestoreEvent(Session& session, std::string_view file_path, const RestoreScope& scope) {
   pb::ControlRequest request;
   request.set_record_restore(
@@ -191,6 +174,9 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
   const RestoreGuard guard(session, metadata, is_same_cluster, request.accepts_freed_data);
   RIDGEWAY_RETURN_IF_ERROR(guard.CheckBackupIsRestorable());
   RIDGEWAY_ASSIGN_OR_RETURN(may_deliver, guard.MayDeliver(/*restores_settings=*/is_whole_backup));
+  if (!may_deliver && request.merge && !scope.trash_staging_path.empty()) {
+    RIDGEWAY_RETURN_IF_ERROR(SkipDuplicateTrees(session, backup, scope));
+  }
 
   RestoredLocations locations;
   RIDGEWAY_ASSIGN_OR_RETURN(verified_source, RestoreSource::Open(backup, scope));
@@ -205,10 +191,6 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
   RIDGEWAY_RETURN_IF_ERROR(
       may_deliver ? locations.ObserveNamespace(session)
                   : ReportTrashedCopy(*client, scope, verified_source->skipped_trees()));
-  if (!may_deliver && request.merge) {
-    RIDGEWAY_RETURN_IF_ERROR(
-        ReportSharedTrashLocation(session, backup, scope, verified_source->GetStagedTrees()));
-  }
 
   std::atomic<bool> has_unknown_outcome = false;
   const auto restore_entries = [&]() -> Status {

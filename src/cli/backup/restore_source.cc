@@ -11,6 +11,12 @@ double GetWeight(const EntryRecord& record) {
 
 }  // namespace
 
+std::string_view GetStagedTreeId(std::string_view path, std::string_view staging_path) {
+  if (staging_path.empty() || !HasPathPrefix(path, staging_path)) return {};
+  const std::string_view relative_path = GetRelativePath(path, staging_path);
+  return relative_path.substr(0, relative_path.find('/'));
+}
+
 Result<std::unique_ptr<RestoreSource>> RestoreSource::Open(const BackupReader& backup,
                                                            const RestoreScope& scope) {
   RIDGEWAY_ASSIGN_OR_RETURN(reader, backup.Reopen());

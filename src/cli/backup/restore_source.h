@@ -34,6 +34,9 @@ struct StagedTree : TrashedTree {
   std::vector<pb::Quota> quotas;
 };
 
+// Returns the id of the tree below `staging_path` that contains `path`, or an empty string.
+std::string_view GetStagedTreeId(std::string_view path, std::string_view staging_path);
+
 // The records of a backup that are in a RestoreScope, with the paths that they get.
 class RestoreSource final : public RecordSource {
  public:

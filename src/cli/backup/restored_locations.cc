@@ -112,6 +112,12 @@ Status RestoredLocations::ObserveEntry(std::string_view path, const Entry& entry
   return Status();
 }
 
+bool RestoredLocations::HasOnlyOtherOwners(const Location& location, std::string_view path) const {
+  const uint64_t path_hash = HashPath(path);
+  return HasOwner(location, [](uint64_t) { return true; }) &&
+         !HasOwner(location, [&](uint64_t owner_hash) { return owner_hash == path_hash; });
+}
+
 bool RestoredLocations::IsRestored(const Location& location) const {
   return HasOwner(location, [&](uint64_t path_hash) {
     return !observed_attribute_hashes_.contains(path_hash);

@@ -30,6 +30,9 @@ class RestoredLocations {
   // another path.
   Status ObserveEntry(std::string_view path, const Entry& entry);
 
+  // Returns true if one of the files has `location`, but the file at `path` does not.
+  bool HasOnlyOtherOwners(const Location& location, std::string_view path) const;
+
   // Returns true if a file whose path was not observed has `location`.
   bool IsRestored(const Location& location) const;
 

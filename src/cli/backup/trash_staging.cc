@@ -37,10 +37,10 @@ Status TrashStaging::SpreadOverShards(Session& session) const {
 }
 
 void TrashStaging::AddMissingFile(std::string_view file_path) {
-  if (path_.empty() || !HasPathPrefix(file_path, path_)) return;
-  const std::string_view relative_path = GetRelativePath(file_path, path_);
+  const std::string_view id = GetStagedTreeId(file_path, path_);
+  if (id.empty()) return;
   const std::lock_guard lock(mutex_);
-  incomplete_tree_ids_.emplace(relative_path.substr(0, relative_path.find('/')));
+  incomplete_tree_ids_.emplace(id);
 }
 
 Result<uint64_t> TrashStaging::CountEntries(Client& client, const StagedTree& tree) const {
