@@ -13,7 +13,7 @@ import itertools
 import sys
 import traceback
 from collections.abc import Iterator
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, ExitStack
 from types import CodeType, FrameType
 
 from ridgeway import _native
@@ -23,6 +23,8 @@ _WRAPPER_PACKAGES = {"codecs", "contextlib", "fsspec", "pandas", "pyarrow", "tor
 
 # The compressors and archive writers of these packages do not close a file that they were passed.
 _ENCODER_PACKAGES = ("bz2", "gzip", "lzma", "pyarrow", "tarfile", "zipfile")
+
+_EXIT_STACK_CODES = (ExitStack.__exit__.__code__, AsyncExitStack.__aexit__.__code__)
 
 # arrow::io::internal::CloseFromDestructor, which Arrow's buffered and compressed streams call.
 _ARROW_DESTRUCTOR_SYMBOL = b"5arrow2io8internal19CloseFromDestructor"
@@ -63,23 +65,27 @@ def _read_native_symbols() -> list[bytes]:
         _libc.free(symbols)
 
 
-def _is_failed_block(frame: FrameType) -> bool:
-    """True if `frame` is passing an exception to the __exit__ of a context manager."""
-    if frame.f_code is AsyncExitStack.__aexit__.__code__:  # Its caller is at an `await`.
-        return bool(frame.f_locals.get("received_exc"))
-    return frame.f_code.co_code[frame.f_lasti] == dis.opmap["WITH_EXCEPT_START"]
+def _find_block_exception(frame: FrameType) -> BaseException | None:
+    """Returns the exception that `frame` is passing to the __exit__ of a context manager."""
+    if frame.f_code in _EXIT_STACK_CODES:  # A callback may have suppressed or replaced it.
+        variables = frame.f_locals
+        return variables["exc"] if "exc" in variables else variables["exc_details"][1]
+    is_failed = frame.f_code.co_code[frame.f_lasti] == dis.opmap["WITH_EXCEPT_START"]
+    return sys.exc_info()[1] if is_failed else None
 
 
-def count_failed_blocks() -> int:
-    if sys.exc_info()[1] is None:
-        return 0
-    return sum(_is_failed_block(frame) for frame, _ in traceback.walk_stack(sys._getframe()))
+def list_block_exceptions() -> list[BaseException]:
+    """Returns the exception of each failed `with` block that is exiting, from the innermost."""
+    frames = [frame for frame, _ in traceback.walk_stack(sys._getframe(1))]
+    return [error for callee, frame in zip(frames, frames[1:])
+            if callee.f_code not in _EXIT_STACK_CODES
+            and (error := _find_block_exception(frame)) is not None]
 
 
 def is_called_by_wrapper() -> bool:
     """False if the program itself called `close`. A wrapper in C has no frame of its own."""
     caller = next(_walk_callers())
-    return _get_package(caller) in _WRAPPER_PACKAGES or _is_failed_block(caller)
+    return _get_package(caller) in _WRAPPER_PACKAGES or _find_block_exception(caller) is not None
 
 
 def list_fsspec_callers() -> list[CodeType]:
@@ -103,9 +109,10 @@ def find_wrapper_exception(*other_packages: str) -> BaseException | None:
 def find_upload_exception() -> BaseException | None:
     """Returns the exception of the failed block whose file a caching file system uploads."""
     callers = _list_callers_in("fsspec")
+    # The __exit__ of a text wrapper has no frame.
     if (callers and callers[-1].f_code.co_name == "close" and (block := callers[-1].f_back)
-            and _is_failed_block(block)):  # The __exit__ of a text wrapper has no frame.
-        return sys.exc_info()[1]
+            and (error := _find_block_exception(block)) is not None):
+        return error
     return find_wrapper_exception()
 
 

@@ -14,7 +14,7 @@ from fsspec.spec import AbstractBufferedFile
 
 from ridgeway import Location
 from ridgeway._native import get_fork_count
-from ridgeway.object_store import ObjectStore, ObjectWriter
+from ridgeway.object_store import ObjectStore, ObjectWriter, _check_io_thread
 
 _open_object_writers: dict[int, ObjectWriter] = {}
 
@@ -60,6 +60,7 @@ class NewObject(io.RawIOBase):
                 self.locations.append(location)
                 self._is_remote = isinstance(self._writer, AbstractBufferedFile)
                 _open_object_writers[id(self)] = self._writer
+            _check_io_thread(getattr(self._writer, "fs", None))
             self._writer.write(data)
             self._size += len(data)
         return len(data)
@@ -69,6 +70,7 @@ class NewObject(io.RawIOBase):
         self._is_complete = True
         writer, self._writer = self._writer, None
         if writer is not None:
+            _check_io_thread(getattr(writer, "fs", None))
             try:
                 writer.close()
             finally:

@@ -33,16 +33,33 @@ def _get_current_owner() -> _Owner:
     return _Owner(get_fork_count(), threading.current_thread(), task)
 
 
+def _normalize_path(path: str) -> PurePosixPath:
+    return PurePosixPath(path.lstrip("/"))
+
+
 class PendingFiles:
     def __init__(self) -> None:
         self.files: list[tuple[FileWriter, _Owner]] = []
         self.first_file_indexes: list[int] = []  # For each open `with` block.
+        # For each start_transaction inside a block: the number of open blocks, and the first file.
+        self.nested_starts: list[tuple[int, int]] = []
+        self._files_by_path: dict[PurePosixPath, list[FileWriter]] = {}
         self._commits: bool | None = None  # Set at the end of the transaction.
 
-    def add_file(self, file: FileWriter) -> None:
-        self.files.append((file, _get_current_owner()))
+    def add_file(self, file: FileWriter, owner: _Owner | None = None) -> None:
+        self.files.append((file, owner or _get_current_owner()))
+        self._files_by_path.setdefault(_normalize_path(file.path), []).append(file)
         if self._commits is not None:
             file.end_transaction(self._commits)
+
+    def has_path(self, path: str) -> bool:
+        return any(file.is_pending() for file in self._files_by_path.get(_normalize_path(path), []))
+
+    def end_nested_transaction(self, first_file_index: int, commits: bool) -> None:
+        self.nested_starts = [(block_count, index) for block_count, index in self.nested_starts
+                              if block_count <= len(self.first_file_indexes)]
+        while not commits and len(self.files) > first_file_index:
+            self.files.pop()[0].end_transaction(commits=False)
 
     def prepare_commit(self, transaction_owner: _Owner) -> None:
         """Discards all files and raises if `transaction_owner` or the caller has left one open."""
@@ -83,8 +100,6 @@ class Transaction(fsspec.transaction.Transaction):
         pending = self._pending.get(owner)
         if pending is None or not pending.first_file_indexes:
             self.start()
-            if pending is not None and pending.files:
-                self._superseded_owners.add(owner)
             pending = self._pending[owner]
         pending.first_file_indexes.append(len(pending.files))
         return self
@@ -97,9 +112,7 @@ class Transaction(fsspec.transaction.Transaction):
             return
         if len(pending.first_file_indexes) <= 1:
             return self._complete_transaction(owner, commits=exception_type is None)
-        first_file_index = pending.first_file_indexes.pop()
-        while exception_type is not None and len(pending.files) > first_file_index:
-            pending.files.pop()[0].end_transaction(commits=False)
+        pending.end_nested_transaction(pending.first_file_indexes.pop(), exception_type is None)
 
     def _find_owner(self, is_eligible: Callable[[_Owner, PendingFiles], bool]) -> _Owner:
         """Prefers the caller's own transaction, and then the one in which its event loop runs."""
@@ -127,9 +140,9 @@ class Transaction(fsspec.transaction.Transaction):
 
     def check_no_pending_file(self, paths: list[str]) -> None:
         """Raises if the commit would write a file at or below one of `paths`."""
-        checked_paths = {PurePosixPath(path.lstrip("/")) for path in paths}
+        checked_paths = set(map(_normalize_path, paths))
         for file, _ in (self.find_pending_files() or PendingFiles()).files:
-            file_path = PurePosixPath(file.path.lstrip("/"))
+            file_path = _normalize_path(file.path)
             if file.is_pending() and not checked_paths.isdisjoint([file_path, *file_path.parents]):
                 raise OSError(errno.EBUSY, "the file exists only after its transaction, so move "
                               "it then", file.path)
@@ -138,16 +151,23 @@ class Transaction(fsspec.transaction.Transaction):
         """Outside a `with` block, discards the files of a transaction that was never ended."""
         owner = _get_current_owner()
         former = self._pending.get(owner, PendingFiles())
-        if not former.first_file_indexes:
-            self._pending[owner] = PendingFiles()
-            former.complete(commits=False)
+        if former.first_file_indexes:
+            former.nested_starts.append((len(former.first_file_indexes), len(former.files)))
+            return
+        self._pending[owner] = PendingFiles()
+        if former.files:
+            self._superseded_owners.add(owner)
+        former.complete(commits=False)
 
     def complete(self, commit: bool = True) -> None:
         owner = _get_current_owner()
-        if commit and owner not in self._pending and owner in self._superseded_owners:
+        pending = self._pending.get(owner)
+        if pending is not None and pending.nested_starts:
+            return pending.end_nested_transaction(pending.nested_starts.pop()[1], commit)
+        if commit and pending is None and owner in self._superseded_owners:
             self._superseded_owners.remove(owner)
             raise OSError(errno.ECANCELED, "the files of start_transaction were discarded by a "
-                          "`with` block, or by the rollback of another thread or task")
+                          "later transaction, or by the rollback of another thread or task")
         found_owner = self._find_owner(lambda _, pending: not pending.first_file_indexes)
         if not commit and found_owner != owner and found_owner.is_running():
             self._superseded_owners.add(found_owner)
@@ -159,6 +179,7 @@ class Transaction(fsspec.transaction.Transaction):
             pending.prepare_commit(owner)
         outer = self._pending.get(owner._replace(task=None))
         if commits and outer and outer.first_file_indexes:
-            outer.files += pending.files
+            for file, file_owner in pending.files:
+                outer.add_file(file, file_owner)
         else:
             pending.complete(commits)

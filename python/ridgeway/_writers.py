@@ -14,17 +14,19 @@ from typing import Any
 
 from fsspec.compression import compr
 from fsspec.core import OpenFile
+from fsspec.implementations.cached import LocalTempFile
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ridgeway import Location
-from ridgeway._call_stack import (count_failed_blocks, find_wrapper_exception,
-                                  is_called_by_encoder_close, is_called_by_finalizer,
-                                  is_called_by_wrapper, is_called_by_zip_file_system,
+from ridgeway._call_stack import (find_wrapper_exception, is_called_by_encoder_close,
+                                  is_called_by_finalizer, is_called_by_wrapper,
+                                  is_called_by_zip_file_system, list_block_exceptions,
                                   list_call_sites, list_fsspec_callers, list_wrapper_exits)
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._finalizers import call_after_other_finalizers
 from ridgeway._new_object import NewObject
+from ridgeway._wrappers import create_open_file_error, find_wrapped_ridgeway
 from ridgeway.object_store import ObjectStore
 
 
@@ -35,6 +37,12 @@ class _Codec:
         self._create_compressor = create_compressor
 
     def __call__(self, file: Any, *arguments: Any, **options: Any) -> Any:
+        # A cache's `open` returns only the compressor, so nobody could close and upload `file`.
+        while (isinstance(file, LocalTempFile) and file.autocommit and "r" not in file.mode
+               and find_wrapped_ridgeway(file.fs) is not None
+               and list_fsspec_callers()[:1] == [AbstractFileSystem.open.__code__]):
+            file.discard()
+            file = file.fs.fs.open(file.path, file.mode)
         if isinstance(file, FileWriter) and list_fsspec_callers() and file.can_start_compression():
             file.start_compression(self._create_compressor)
             return file
@@ -66,7 +74,7 @@ class FileWriter(io.BufferedIOBase):
         self._appended_version: int | None = None
         self._is_finished = False  # Committed or discarded.
         self._error: BaseException | None = None
-        self._failed_block_count = count_failed_blocks()
+        self._failed_block_count = len(list_block_exceptions())
         self._finalizer_call_site: tuple[int, int] | None = None
         self._writable_call_site: tuple[int, int] | None = None
         self._is_archive = is_called_by_zip_file_system("__init__")
@@ -113,6 +121,9 @@ class FileWriter(io.BufferedIOBase):
     def _dealloc_warn(self, wrapper: object) -> None:
         """The finalizer of a wrapper of the io module calls this, and then `close`."""
         self._finalizer_call_site = list_call_sites()[0]
+        if isinstance(wrapper, io.TextIOWrapper) and wrapper.buffer is self:
+            # Otherwise it would also call this when its owner in a reference cycle closes it.
+            setattr(wrapper, "_finalizing", False)
 
     def writable(self) -> bool:
         self._writable_call_site = list_call_sites()[0]
@@ -132,13 +143,13 @@ class FileWriter(io.BufferedIOBase):
     def write(self, data: Any) -> int:
         self._check_open()  # In a forked child, a thread that no longer exists may hold the lock.
         data = data if isinstance(data, bytes) else memoryview(data).tobytes()
-        with self._lock:
+        with self._get_lock():
             self._check_open()
             with self._discard_on_error():
                 self._output.write(data)
             self._offset += len(data)
             self._ends_with_trailer = (not self.autocommit and is_called_by_encoder_close(self)
-                                       and count_failed_blocks() <= self._failed_block_count)
+                                       and not self._has_failed_block())
         if self._is_archive and list_wrapper_exits("zipfile"):
             self._has_member_block_ended = True
             if find_wrapper_exception("zipfile") is not None:
@@ -182,14 +193,12 @@ class FileWriter(io.BufferedIOBase):
         error = find_wrapper_exception()
         if OpenFile.__exit__.__code__ in list_fsspec_callers():
             self.__exit__(None if error is None else type(error))
-        elif error is None and (list_wrapper_exits()
-                                or count_failed_blocks() <= self._failed_block_count):
+        elif error is None and (list_wrapper_exits() or not self._has_failed_block()):
             self._finish()
         elif self._is_in_block:
             self._close_object()
         elif not self.closed and is_called_by_wrapper():
-            error = error or sys.exc_info()[1]
-            assert error is not None
+            error = error or list_block_exceptions()[0]
             self.__exit__(type(error))
             raise error  # This call must not report success.
         else:
@@ -197,17 +206,16 @@ class FileWriter(io.BufferedIOBase):
 
     def prepare_commit(self) -> None:
         """Raises if the file is open outside a `with` block: a wrapper may still buffer data."""
-        with self._lock:
+        with self._get_lock():
             if self.closed or self._is_in_block:
                 return
             if not self._ends_with_trailer:
-                raise OSError(errno.EBUSY, "the transaction was discarded because a file is still "
-                              "open; close it before the transaction ends", self.path)
+                raise create_open_file_error(self.path)
             self._close_object()
 
     def end_transaction(self, commits: bool) -> None:
         """With `commits`, a file that is still in use is stored at its own `close`."""
-        with self._lock:
+        with self._get_lock():
             is_in_use = self._is_in_block or not self.closed
             if commits and is_in_use and self.is_pending():
                 self.autocommit = True
@@ -245,6 +253,19 @@ class FileWriter(io.BufferedIOBase):
         with contextlib.suppress(Exception):
             self._output.close()
 
+    def _has_failed_block(self) -> bool:
+        """A block that had already failed when the file was opened does not count."""
+        return len(list_block_exceptions()) > self._failed_block_count
+
+    def _get_lock(self) -> threading.RLock:
+        """Raises if an exiting interpreter has stopped the thread that holds the lock."""
+        if sys.is_finalizing():
+            if not self._lock.acquire(blocking=False):
+                raise OSError(errno.ECANCELED, "the interpreter's exit has stopped a daemon thread "
+                              "that was writing the file", self.path)
+            self._lock.release()
+        return self._lock
+
     def _is_archive_abandoned(self) -> bool:
         """The archive of a chained URL is complete, although only a finalizer closes it."""
         return (self._is_archive and not self._has_member_block_ended
@@ -256,7 +277,7 @@ class FileWriter(io.BufferedIOBase):
 
     def _finish(self) -> None:
         if not self._object.is_inherited():
-            with self._lock:
+            with self._get_lock():
                 self._is_in_block = False
                 self.commit() if self.autocommit else self._close_object()
 

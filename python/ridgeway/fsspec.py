@@ -25,6 +25,7 @@ from ridgeway._contents import Contents, FileReader
 from ridgeway._errors import is_refusal
 from ridgeway._transaction import Transaction
 from ridgeway._traversal import Traversal
+from ridgeway._wrappers import adapt_wrapper_transactions
 from ridgeway._writers import FileWriter, TextWriter, adapt_codecs
 from ridgeway.object_store import FsspecObjectStore, ObjectStore
 
@@ -100,13 +101,17 @@ class _ResolvingConfig(type(fsspec.AbstractFileSystem)):  # type: ignore[misc]
                 lambda link: link[1] + os.path.join(os.getcwd(), ""), object_store)
         if not isinstance(object_store or "", str):
             cls._evict_instances(object_store)
-        return super().__call__(config=config and os.path.abspath(config), timeout=timeout,
-                                object_store=object_store, **options)
+        instance = super().__call__(config=config and os.path.abspath(config), timeout=timeout,
+                                    object_store=object_store, **options)
+        # fsspec's to_json cannot encode None.
+        instance.storage_options = {name: value for name, value in instance.storage_options.items()
+                                    if value is not None}
+        return instance
 
     def _evict_instances(cls, used_store: object) -> None:
         """The cache would keep a client for each store object, such as each task's copy."""
         tokens = [token for token, instance in list(cls._cache.items())
-                  if not isinstance(instance.storage_options["object_store"] or "", str)
+                  if not isinstance(instance.storage_options.get("object_store") or "", str)
                   and instance.object_store is not used_store
                   and not instance._transaction.is_open()]
         for token in tokens[:-_MAX_CACHED_STORE_OBJECT_COUNT]:
@@ -128,13 +133,14 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         super().__init__(**options)
         self.client = Client(config, timeout)
         self._transaction = Transaction(self)
+        adapt_codecs()
         self.object_store = (FsspecObjectStore(object_store) if isinstance(object_store, str)
                              else object_store)
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Each unpickled copy of a store object would stay in fsspec's cache, with its client."""
         create_instance, (file_system_type, arguments, options) = super().__reduce__()
-        if not isinstance(options["object_store"] or "", str):
+        if not isinstance(options.get("object_store") or "", str):
             options = {**options, "skip_instance_cache": True}
         return create_instance, (file_system_type, arguments, options), self.client._get_cluster()
 
@@ -398,11 +404,8 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         path = self._strip_protocol(path)
         compression = fsspec.core.get_compression(path, compression)
         text_options = {key: options.pop(key, None) for key in ("encoding", "errors", "newline")}
-        pending_files = self._transaction.find_pending_files()
-        options.setdefault("autocommit", pending_files is None)
-        writer = self._open(path, mode if "b" in mode else mode.replace("t", "") + "b", **options)
-        if not writer.autocommit and pending_files is not None:
-            pending_files.add_file(writer)
+        writer = self._open(path, mode if "b" in mode else mode.replace("t", "") + "b",
+                            joins_transaction=not options.get("autocommit"), **options)
         try:
             if compression is not None:
                 writer.start_compression(fsspec.compression.compr[compression])
@@ -412,7 +415,8 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             raise
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, exclusive: bool = False,
-              **options: Any) -> Any:
+              joins_transaction: bool = True, **options: Any) -> Any:
+        """blockcache calls this directly, with `autocommit` in a transaction too."""
         if mode == "rb":
             stored = self._get_contents(path)
             return FileReader(self, path, stored, _describe_entry(path, stored.entry), options)
@@ -426,10 +430,16 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         adapt_codecs()
         if mode == "xb" and self.exists(path):
             raise FileExistsError(errno.EEXIST, "File exists", path)
+        pending_files = self._transaction.find_pending_files() if joins_transaction else None
+        if mode == "ab" and pending_files is not None and pending_files.has_path(path):
+            raise OSError(errno.EBUSY, "the file has its new contents only after its transaction, "
+                          "so append to it then", path)
         contents = self._get_contents(path) if mode == "ab" and self.exists(path) else None
-        writer = FileWriter(self, store, path, mode, autocommit)
+        writer = FileWriter(self, store, path, mode, autocommit and pending_files is None)
         if contents is not None:
             writer.copy_from(contents)
+        if pending_files is not None:
+            pending_files.add_file(writer)
         return writer
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None,
@@ -572,3 +582,4 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
 
 
 fsspec.register_implementation("ridgeway", RidgewayFileSystem, clobber=True)
+adapt_wrapper_transactions()

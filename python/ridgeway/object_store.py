@@ -4,9 +4,12 @@ from __future__ import annotations
 
 import contextlib
 import copy
+import errno
+import io
 import os
 import posixpath
 import secrets
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Protocol
@@ -58,11 +61,13 @@ class _SyncingWriter:
         if not self._directory.is_dir():
             self._durable_directories.discard(self._directory)
             os.makedirs(self._directory, exist_ok=True)
-        self._file = open(path, "xb")
+        # A forked child would write buffered bytes again. An exiting interpreter has no `open`.
+        self._file = io.FileIO(path, "xb")
 
     def write(self, data: bytes) -> None:
-        self._file.write(data)
-        self._file.flush()  # A forked child would write buffered bytes again when it exits.
+        remainder = memoryview(data)
+        while remainder:
+            remainder = remainder[self._file.write(remainder):]
 
     def close(self) -> None:
         with self._file:
@@ -82,6 +87,15 @@ def _sync_directory(directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def _check_io_thread(file_system: object) -> None:
+    """Raises if a call of `file_system` would wait for a thread that no longer runs."""
+    if isinstance(file_system, (CachingFileSystem, DirFileSystem)):
+        _check_io_thread(file_system.fs)
+    elif sys.is_finalizing() and getattr(file_system, "async_impl", False):
+        raise OSError(errno.ECANCELED, "the interpreter's exit has stopped the I/O thread of the "
+                      "object store; close the file earlier, such as in an atexit handler")
 
 
 def _find_local_path(file_system: fsspec.AbstractFileSystem, path: str) -> str | None:
@@ -122,6 +136,7 @@ class FsspecObjectStore:
     @property
     def _file_system(self) -> fsspec.AbstractFileSystem:
         """A forked child needs its own connections, and an asynchronous one its own thread."""
+        _check_io_thread(self._opened_file_system)
         if self._fork_count != get_fork_count():
             self._opened_file_system = copy.deepcopy(self._opened_file_system)
             self._fork_count = get_fork_count()

@@ -9,6 +9,7 @@ import zipfile
 
 import fsspec
 import pytest
+from fsspec.implementations.dirfs import DirFileSystem
 
 from test_fsspec_writers import count_objects, file_system, path
 
@@ -78,3 +79,77 @@ def test_transaction_refuses_an_open_buffer_below_a_closed_compressor(file_syste
         with gzip.open(buffer, "wb") as file:
             file.write(bytes(range(100)))
     assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("first_mode", ["wb", "ab"])
+def test_append_to_an_uncommitted_file_is_refused(file_system, path, first_mode):
+    with pytest.raises(OSError, match="after its transaction"), file_system.transaction:
+        for mode in (first_mode, "ab"):
+            with file_system.open(path, mode) as file:
+                file.write(b"row")
+    assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("inner_commits", [False, True])
+@pytest.mark.parametrize("outer_commits", [False, True])
+def test_start_transaction_nests_in_a_block(file_system, directory, inner_commits, outer_commits):
+    with contextlib.suppress(KeyError), file_system.transaction:
+        file_system.pipe(f"{directory}/before", b"new")
+        transaction = file_system.start_transaction()
+        file_system.pipe(f"{directory}/inner", b"new")
+        file_system.end_transaction() if inner_commits else transaction.complete(commit=False)
+        file_system.pipe(f"{directory}/after", b"new")
+        if not outer_commits:
+            raise KeyError
+    assert [file_system.exists(f"{directory}/{name}") for name in ("before", "inner", "after")] == [
+        outer_commits, outer_commits and inner_commits, outer_commits]
+
+
+def test_outer_end_transaction_reports_the_files_that_an_inner_start_discarded(file_system, path):
+    file_system.start_transaction()
+    file_system.pipe(path, b"new")
+    file_system.start_transaction()
+    file_system.end_transaction()
+    with pytest.raises(OSError, match="discarded"):
+        file_system.end_transaction()
+    assert file_system.cat(path) == b"old"
+
+
+@pytest.fixture(params=["blockcache", "filecache", "simplecache", "dir"])
+def wrapper(request, file_system):
+    if request.param == "dir":
+        return DirFileSystem("/", file_system, skip_instance_cache=True)
+    return fsspec.filesystem(request.param, fs=file_system, skip_instance_cache=True)
+
+
+def write_contents(file_system, path, contents):
+    with file_system.open(path, "wb") as file:
+        file.write(contents)
+
+
+def test_transaction_of_a_wrapper_stores_only_after_success(file_system, wrapper, path):
+    with pytest.raises(KeyError), wrapper.transaction:
+        write_contents(wrapper, path, b"failed")
+        raise KeyError
+    assert file_system.cat(path) == b"old"
+    wrapper.start_transaction()
+    write_contents(wrapper, path, b"new")
+    assert file_system.cat(path) == b"old"
+    wrapper.end_transaction()
+    assert file_system.cat(path) == b"new"
+    with pytest.raises((NotADirectoryError, FileExistsError)), wrapper.transaction:
+        write_contents(wrapper, f"{path}/child", b"refused")
+    write_contents(wrapper, path, b"after the failed commit")
+    assert file_system.cat(path) == b"after the failed commit"
+
+
+def test_transaction_of_a_wrapper_publishes_no_open_file(file_system, wrapper, path):
+    with contextlib.suppress(OSError), wrapper.transaction:
+        file = wrapper.open(path, "w")
+        file.write("buffered")
+    assert file_system.cat(path) == b"old"
+
+
+def test_wrapper_of_another_file_system_keeps_its_transaction(tmp_path):
+    wrapper = DirFileSystem(str(tmp_path), fsspec.filesystem("file"))
+    assert wrapper.transaction.fs is wrapper

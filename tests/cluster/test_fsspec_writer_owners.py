@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import errno
 import gc
+import gzip
 import io
 import os
 import pickle
@@ -143,3 +145,131 @@ def test_threads_that_share_a_writer_fill_one_object(file_system, path):
         list(executor.map(file.write, [b"row"] * 4))
     assert len(file_system.client.lookup(path).locations) == 1
     assert file_system.cat(path) == b"row" * 4
+
+
+@pytest.mark.parametrize("is_asynchronous", [False, True])
+@pytest.mark.parametrize("callback_fails", [False, True])
+def test_exit_stack_decides_by_its_current_exception(file_system, path, is_asynchronous,
+                                                     callback_fails):
+    def write_file(stack):
+        stack.enter_context(io.TextIOWrapper(file_system.open(path, "wb"))).write("new")
+        if callback_fails:
+            stack.callback(int, "no number")
+        else:
+            stack.enter_context(contextlib.suppress(KeyError))
+            raise KeyError
+
+    async def run_stack():
+        if is_asynchronous:
+            async with contextlib.AsyncExitStack() as stack:
+                write_file(stack)
+        else:
+            with contextlib.ExitStack() as stack:
+                write_file(stack)
+
+    with pytest.raises(ValueError) if callback_fails else contextlib.nullcontext():
+        asyncio.run(run_stack())
+    assert file_system.cat(path) == (b"old" if callback_fails else b"new")
+
+
+def run_program(file_system, path, program):
+    """Returns the standard error of `program`, which has the variables `file_system` and `path`."""
+    prefix = ("import gc, io, pickle, sys, threading\n"
+              "file_system, path = pickle.load(sys.stdin.buffer)\n")
+    process = subprocess.run([sys.executable, "-c", prefix + program], timeout=120,
+                             input=pickle.dumps((file_system, path)), stderr=subprocess.PIPE,
+                             env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
+    assert process.returncode == 0, process.stderr.decode()
+    return process.stderr.decode()
+
+
+@pytest.mark.parametrize("ending", ["del owner; gc.collect()", "sys.exit()"])
+@pytest.mark.parametrize("opener", [
+    "file_system.open(path, 'w')", "io.TextIOWrapper(file_system.open(path, 'wb'))"])
+def test_finalizer_of_an_owner_stores_buffered_text(file_system, path, opener, ending):
+    errors = run_program(file_system, path, f"""
+class Owner:
+    def __init__(self, file):
+        self.file, self.cycle = file, self
+    def __del__(self):
+        self.file.close()
+owner = Owner({opener})
+owner.file.write("new")
+{ending}
+""")
+    assert file_system.cat(path) == b"new", errors
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_close_at_the_exit_does_not_wait_for_a_daemon_thread(file_system, path, compression):
+    errors = run_program(file_system, path, f"""
+import functools, os, queue, time, types
+class Owner:
+    def __del__(self):
+        self.file.close()
+# The daemon thread must run no function of this module, which would keep `owner` alive.
+chunks = queue.Queue()
+object_writer = types.SimpleNamespace(write=chunks.put, close=int)
+file_system.object_store.create_object = functools.partial(tuple, [(0, 1), object_writer])
+owner = Owner()
+owner.file = file_system.open(path, "wb", compression={compression!r})
+owner.file.write(b"first")
+chunks.maxsize = 1
+threading.Thread(target=owner.file.write, args=[os.urandom(1 << 20)], daemon=True).start()
+while not chunks.not_full._waiters:
+    time.sleep(0.01)
+""")
+    assert file_system.cat(path) == b"old"
+    assert "daemon thread" in errors
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache", "blockcache"])
+@pytest.mark.parametrize("mode, data", [("wb", b"new"), ("w", "new")])
+def test_compressing_open_of_a_cache_stores_the_file(file_system, path, protocol, mode, data):
+    cache = fsspec.filesystem(protocol, fs=file_system, skip_instance_cache=True)
+    with pytest.raises(KeyError), cache.open(path, mode, compression="gzip") as file:
+        file.write(data)
+        raise KeyError
+    assert file_system.cat(path) == b"old"
+    with cache.open(path, mode, compression="gzip") as file:
+        file.write(data)
+    assert gzip.decompress(file_system.cat(path)) == b"new"
+    try:
+        with cache.transaction, cache.open(path, mode, compression="gzip") as file:
+            file.write(data * 2)
+        expected = b"newnew"
+    except OSError as error:  # Nobody can close the temporary file below the compressor.
+        assert (protocol, error.errno) == ("simplecache", errno.EBUSY)
+        expected = b"new"
+    assert gzip.decompress(file_system.cat(path)) == expected
+
+
+@pytest.mark.parametrize("statement", ["pass", "owner.file.flush()"])
+def test_close_at_the_exit_does_not_wait_for_an_asynchronous_store(file_system, path, tmp_path,
+                                                                   statement):
+    (tmp_path / "remote_store.py").write_text("""
+import fsspec.asyn
+class RemoteFile(fsspec.spec.AbstractBufferedFile):
+    def _upload_chunk(self, final=False):
+        self.fs.exists(self.path)
+class RemoteFileSystem(fsspec.asyn.AsyncFileSystem):
+    async def _exists(self, path):
+        return False
+    def _open(self, path, mode, **options):
+        return RemoteFile(self, path, mode)
+fsspec.register_implementation("remote", RemoteFileSystem)
+""")
+    errors = run_program(file_system, path, f"""
+sys.path.append({str(tmp_path)!r})
+import remote_store, ridgeway.object_store
+class Owner:
+    def __del__(self):
+        self.file.close()
+file_system.object_store = ridgeway.object_store.FsspecObjectStore("remote://objects")
+owner = Owner()
+owner.file = file_system.open(path, "w")
+owner.file.write("new")
+{statement}
+""")
+    assert file_system.cat(path) == b"old"
+    assert "I/O thread" in errors

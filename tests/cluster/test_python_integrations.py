@@ -163,3 +163,9 @@ def test_examples_write_and_read_a_checkpoint(cluster, directory):
     assert "FileExistsError" in run_example("checkpoint.py", "--files-per-rank=1").stderr
     assert [entry.name for entry in ridgeway.Client(cluster.config_path).list(directory)] == [
         "step-1"]
+
+
+@pytest.mark.parametrize("options", [{}, {"timeout": 30.0, "object_store": "memory://objects"}])
+def test_fsspec_file_system_round_trips_through_json(cluster, options):
+    file_system = fsspec.filesystem("ridgeway", config=cluster.config_path, **options)
+    assert fsspec.AbstractFileSystem.from_json(file_system.to_json()) is file_system
