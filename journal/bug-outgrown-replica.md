@@ -12,9 +12,26 @@ Found by testers of the earlier memory fixes, all models. A follower of 128 MiB 
 
 The first fix alone still reached 127 MiB. A trace of the allocator showed the windows.
 
+## The peak still reached the limit
+
+With those fixes, `test_outgrown_follower` peaked at 120 to 129 MiB of 128, and failed now and then. A trace of each measurement, with the allocator's
+statistics and the sizes of the page heaps, showed no leak, but a cycle. The follower stopped at 119 MiB. After 2 s the arena pool unmapped 4 MiB of spare arenas, so
+the follower resumed. Then 1.3 MiB of entries took up to 9 MiB: the spares again, an arena of 2 MiB for each replica, and 2 MiB of log reads for each. These amounts do not
+shrink with the limit, while the 7% above the threshold do.
+
+| Attempt | Peak in MiB, 8 s after the suspension |
+| --- | --- |
+| None | 122.8 to 126.5, in 12 starts |
+| Resuming only with 13 MiB free (rejected) | 125 to 129, in 4 runs |
+| No spare arenas within 64 MiB of the limit, and a reserve of up to 8 MiB for limits below 256 MiB | 111.5 to 118.0, in 16 starts |
+
+The peaks of `test_random_operations_on_full_nodes` fell from 118–120 to 110–113 MiB. A node of 128 MiB holds 3% fewer entries. Within 64 MiB of its limit, any node's event
+loop takes the page faults of new arenas itself. The reserve does not grow with the number of replicas.
+
 ## Tests
 
-`test_outgrown_follower` in `tests/cluster/test_memory_limit.py`, `OutgrownFollowerReplicatesTheLongestLogWithinItsLimit`, `StatusWarnsOfAnOutgrownFollower` and
+`test_outgrown_follower` in `tests/cluster/test_memory_limit.py`, `KeepsNoSpareArenaNearTheLimit`, `ReplayHasNoHeadroomNearTheLimit`,
+`OutgrownFollowerReplicatesTheLongestLogWithinItsLimit`, `StatusWarnsOfAnOutgrownFollower` and
 `RemovedTreeKeepsItsMemoryUntilTheSnapshot`.
 
 ## What stays open

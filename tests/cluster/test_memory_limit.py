@@ -147,6 +147,7 @@ def test_outgrown_follower(create_cluster):
                     expected_status=None)
         wait_until(lambda: any("for lack of memory" in warning
                                for warning in cluster.get_status()["warnings"]), description)
+        time.sleep(4)  # The follower resumes a few times, as its buffers are freed.
         peak_mib = read_memory_mib(cluster.get_node_pid(3), "VmHWM")
         print(f"peak MiB after {description}: {peak_mib}")
         assert peak_mib <= MEMORY_LIMIT_MIB

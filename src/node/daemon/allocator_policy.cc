@@ -1,6 +1,9 @@
 #include "node/daemon/allocator_policy.h"
 
 #include <fmt/format.h>
+#include <sys/types.h>
+
+#include "storage/tree/arena_pool.h"
 
 // Null in a program without jemalloc.
 // NOLINTNEXTLINE(readability-identifier-naming)
@@ -33,14 +36,13 @@ void SetDecayTime(ssize_t decay_ms) {
 }  // namespace
 
 void AllocatorPolicy::Update(uint64_t resident_bytes, uint64_t limit_bytes) {
+  const bool is_near_limit =
+      resident_bytes + (is_near_limit_ ? kResumeFreeBytes : kMinFreeBytes) > limit_bytes;
+  if (is_near_limit == is_near_limit_) return;
+  is_near_limit_ = is_near_limit;
+  tree::SetSpareArenasEnabled(!is_near_limit);
   if (mallctl == nullptr) return;
-  if (!replaced_decay_ms_ && resident_bytes + kMinFreeBytes > limit_bytes) {
-    replaced_decay_ms_ = ReadSetting<ssize_t>("arenas.dirty_decay_ms");
-    SetDecayTime(0);
-  } else if (replaced_decay_ms_ && resident_bytes + kResumeFreeBytes < limit_bytes) {
-    SetDecayTime(*replaced_decay_ms_);
-    replaced_decay_ms_.reset();
-  }
+  SetDecayTime(is_near_limit ? 0 : ReadSetting<ssize_t>("opt.dirty_decay_ms"));
 }
 
 }  // namespace ridgeway

@@ -1,21 +1,18 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <cstdint>
-#include <optional>
 
 namespace ridgeway {
 
-// jemalloc keeps freed pages resident for seconds, which is tens of MiB after large buffers. Near
-// the memory limit, this makes it return them at once. It does nothing with another allocator.
+// jemalloc keeps freed pages resident for seconds, which is tens of MiB after large buffers. The
+// arena pool keeps 2 to 6 MiB. Near the memory limit, this makes both return unused memory at once.
 class AllocatorPolicy {
  public:
   // Call it after each measurement.
   void Update(uint64_t resident_bytes, uint64_t limit_bytes);
 
  private:
-  std::optional<ssize_t> replaced_decay_ms_;
+  bool is_near_limit_ = false;
 };
 
 }  // namespace ridgeway

@@ -88,6 +88,14 @@ void FitToMemoryLimit(uint64_t limit_bytes, raft::Options& options) {
   options.max_apply_backlog_bytes = std::min(options.max_apply_backlog_bytes, buffer_bytes);
 }
 
+// Between two measurements, each replica may add an arena and its log buffers, whatever the limit:
+// 12 MiB for three. The memory account leaves only about a sixteenth of `limit_bytes` for that.
+uint64_t GetMemoryReserveBytes(uint64_t limit_bytes) {
+  constexpr uint64_t kMarginBytes = 16 << 20;
+  const uint64_t unused_bytes = std::min(limit_bytes / 16, kMarginBytes);
+  return std::min(kMarginBytes - unused_bytes, unused_bytes);
+}
+
 // The data on disk is crash-consistent at every moment, so nothing needs an orderly teardown, which
 // would free the whole namespace page by page and wait for background threads.
 [[noreturn]] void ExitProcess(int exit_status) {
@@ -234,6 +242,7 @@ class Daemon {
         .address = endpoint_->GetAddress(),
         .failure_domain = config_.failure_domain.empty() ? GetHostName() : config_.failure_domain,
         .memory_limit_bytes = GetMemoryLimitBytes(),
+        .memory_reserve_bytes = GetMemoryReserveBytes(GetMemoryLimitBytes()),
         .max_retry_bytes = GetMemoryLimitBytes() / 5,
         // At 64 KiB each, they take at most a sixteenth of the memory.
         .max_warm_connection_count = std::min(GetMemoryLimitBytes() >> 20, RaiseFileLimit() / 4),

@@ -55,14 +55,15 @@ void LoadMonitor::TakeSample() {
   uint64_t replay_excess_bytes = 0;
   for (const raft::GroupStatus& group : groups) replay_excess_bytes += group.replay_excess_bytes;
   memory_account_.SetReplayExcessBytes(replay_excess_bytes);
-  memory_account_.Update(usage.resident_bytes, state_bytes, is_loading);
+  const uint64_t used_bytes = usage.resident_bytes + options_.memory_reserve_bytes;
+  memory_account_.Update(used_bytes, state_bytes, is_loading);
   if (const uint64_t limit_bytes = options_.memory_limit_bytes; limit_bytes != 0) {
     // A replica that has its state must not take the memory of those that are still loading theirs.
     const uint64_t reserved_bytes = replicas_.host().GetReservedStateBytes();
     const int64_t unreserved_bytes =
         is_loading ? memory_account_.GetStateCeilingBytes() - static_cast<int64_t>(reserved_bytes)
                    : INT64_MAX;
-    LimitPinnedPages(replicas_, limit_bytes, usage.resident_bytes, unreserved_bytes);
+    LimitPinnedPages(replicas_, limit_bytes, used_bytes, unreserved_bytes);
     LimitStateGrowth(replicas_, limit_bytes,
                      std::min(memory_account_.state_headroom_bytes(), unreserved_bytes));
     LimitRouteGrowth(replicas_, memory_account_.GetBudget().write_bytes);

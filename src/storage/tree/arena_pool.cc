@@ -22,6 +22,7 @@ struct ArenaPool {
   std::vector<void*> spares;
   std::vector<std::function<void()>> tasks;
   bool is_maintained = false;
+  bool keeps_spares = true;
   std::function<bool()> is_latency_sensitive = [] { return false; };
   ArenaMapper mapper;  // Needs no lock.
 };
@@ -84,6 +85,13 @@ void ReleaseArena(void* arena) {
   ArenaMapper::UnmapArena(arena);
 }
 
+void SetSpareArenasEnabled(bool is_enabled) {
+  ArenaPool& pool = GetPool();
+  const std::lock_guard lock(pool.mutex);
+  pool.keeps_spares = is_enabled;
+  if (!is_enabled) pool.has_changed.notify_one();
+}
+
 void RunOnArenaThread(std::function<void()> task) {
   ArenaPool& pool = GetPool();
   std::unique_lock lock(pool.mutex);
@@ -110,12 +118,13 @@ void MaintainArenas(std::function<bool()> is_latency_sensitive) {
     } else {
       pool.has_changed.wait(lock);
     }
-    while (!is_idle && pool.spares.size() < kMinSpareCount) {
+    while (pool.keeps_spares && !is_idle && pool.spares.size() < kMinSpareCount) {
       void* arena = MapResidentArena(pool, lock);
       if (arena == nullptr) break;
       pool.spares.push_back(arena);
     }
-    while (pool.spares.size() > (is_idle ? kIdleSpareCount : kMaxSpareCount)) {
+    const size_t max_spare_count = is_idle ? kIdleSpareCount : kMaxSpareCount;
+    while (pool.spares.size() > (pool.keeps_spares ? max_spare_count : 0)) {
       void* arena = PopSpare(pool);
       lock.unlock();
       ArenaMapper::UnmapArena(arena);

@@ -11,6 +11,9 @@ namespace ridgeway::tree {
 void* AcquireArena();
 void ReleaseArena(void* arena);
 
+// Unless `is_enabled`, MaintainArenas keeps no unused arena resident. The default is true.
+void SetSpareArenasEnabled(bool is_enabled);
+
 // Runs `task`, which frees pages, on the thread of MaintainArenas, or at once if there is none.
 void RunOnArenaThread(std::function<void()> task);
 

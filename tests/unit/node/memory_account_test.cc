@@ -74,6 +74,15 @@ TEST(MemoryAccountTest, SnapshotThatIsBeingLoadedDoesNotLowerTheCapacity) {
   EXPECT_FALSE(account.IsExhausted());
 }
 
+TEST(MemoryAccountTest, ReplayHasNoHeadroomNearTheLimit) {
+  MemoryAccount account(1000);
+  account.Update(150, 0, /*is_loading=*/true);
+  account.Update(950, 650, /*is_loading=*/true);
+  EXPECT_LT(account.state_headroom_bytes(), 0);
+  account.Update(900, 650, /*is_loading=*/true);
+  EXPECT_GT(account.state_headroom_bytes(), 0);
+}
+
 TEST(MemoryAccountTest, AllWritesHaveABoundedReserve) {
   MemoryAccount account(1000);
   account.Update(860, 720);
