@@ -83,9 +83,16 @@ def list_block_exceptions() -> list[BaseException]:
 
 
 def is_called_by_wrapper() -> bool:
-    """False if the program itself called `close`. A wrapper in C has no frame of its own."""
-    caller = next(_walk_callers())
-    return _get_package(caller) in _WRAPPER_PACKAGES or _find_block_exception(caller) is not None
+    """False if the program itself called `close`, be it that of a library's writer.
+
+    A wrapper in C has no frame of its own.
+    """
+    for frame in _walk_callers():
+        if _get_package(frame) == "contextlib" or _find_block_exception(frame) is not None:
+            return True
+        if _get_package(frame) not in (*_WRAPPER_PACKAGES, "ridgeway"):
+            break
+    return False
 
 
 def list_fsspec_callers() -> list[CodeType]:

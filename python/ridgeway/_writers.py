@@ -197,7 +197,7 @@ class FileWriter(io.BufferedIOBase):
             self._finish()
         elif self._is_in_block:
             self._close_object()
-        elif not self.closed and is_called_by_wrapper():
+        elif not self.closed and (error is not None or is_called_by_wrapper()):
             error = error or list_block_exceptions()[0]
             self.__exit__(type(error))
             raise error  # This call must not report success.

@@ -20,6 +20,7 @@ from typing import Any
 import fsspec
 
 from ridgeway import Client, Entry
+from ridgeway._arrow_copy import adapt_arrow_copy
 from ridgeway._call_stack import find_upload_exception
 from ridgeway._contents import Contents, FileReader
 from ridgeway._errors import is_refusal
@@ -583,3 +584,4 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
 
 fsspec.register_implementation("ridgeway", RidgewayFileSystem, clobber=True)
 adapt_wrapper_transactions()
+adapt_arrow_copy()
