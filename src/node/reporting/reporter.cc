@@ -91,6 +91,7 @@ void Reporter::OnMapChanged() {
   if (first_controller_version_ && dependencies_.map.version() >= *first_controller_version_) {
     dependencies_.replicas.TrustMap();
   }
+  if (first_controller_version_ && !is_controller_reachable_) SetHintsFromMap();
   // The controller ignores a route delta against an old map, so it is computed again.
   const auto has_unreported_routes = [this](const auto& item) {
     const auto& [id, member] = item;
@@ -209,8 +210,7 @@ void Reporter::SendReport(bool is_direct) {
     } else {
       known_content_.clear();
       dependencies_.map_relay.FetchFromAnyNode();
-      if (!first_controller_version_)
-        SetHints(CreateDefaultHints(dependencies_.map, dependencies_.options.balancer));
+      SetHintsFromMap();
     }
     ScheduleReport();
   };
@@ -229,7 +229,23 @@ void Reporter::HandleReply(const pb::ReportReply& reply, bool was_omitted) {
   first_controller_version_ = first_controller_version_.value_or(reply.map_version());
   if (dependencies_.map.version() >= reply.map_version()) dependencies_.replicas.TrustMap();
   dependencies_.map_relay.ExpectVersion(reply.map_version(), reply.map_holder());
+  hint_map_version_ = reply.map_version();
+  controller_hints_ = reply.hints();
   SetHints(reply.hints());
+}
+
+// A node that cannot reach the controller still gets the map, and so the balancer's setting, from
+// its peers.
+void Reporter::SetHintsFromMap() {
+  const ClusterMap& map = dependencies_.map;
+  const bool is_enabled = map.settings().balancer_enabled();
+  if (first_controller_version_ &&
+      (map.version() <= hint_map_version_ || is_enabled == splits_hot_directories_)) {
+    return;
+  }
+  SetHints(is_enabled && controller_hints_.has_hot_directories()
+               ? controller_hints_
+               : CreateDefaultHints(map, dependencies_.options.balancer));
 }
 
 void Reporter::SetHints(const pb::BalancerHints& hints) {

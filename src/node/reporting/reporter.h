@@ -51,6 +51,7 @@ class Reporter {
   pb::ReportBatch CreateBatch(bool may_omit_report);
   void SendReport(bool is_direct);
   void HandleReply(const pb::ReportReply& reply, bool was_omitted);
+  void SetHintsFromMap();
   void SetHints(const pb::BalancerHints& hints);
   void SetControllerReachable(bool is_reachable);
 
@@ -65,6 +66,8 @@ class Reporter {
   bool awaits_routes_ = false;  // The last report had a route delta.
   std::optional<uint64_t> first_controller_version_;
   uint64_t controller_term_ = 0;
+  pb::BalancerHints controller_hints_;  // From the last reply.
+  uint64_t hint_map_version_ = 0;       // The map version of that reply.
   uint64_t sequence_ = 0;
   std::string known_content_;  // Of the last full report. Empty if the controller may not have it.
   TimePoint next_refresh_time_;

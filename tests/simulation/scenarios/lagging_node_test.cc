@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cli/nested_migration.h"
 #include "simulation/scenarios/scenario.h"
@@ -76,26 +75,50 @@ TEST_F(LaggingNodeTest, MigrationMovesANewNestedPartition) {
   EXPECT_EQ(route.shard(), remote_shards[1]);
 }
 
-using KnownLaggingNodeIssueTest = LaggingNodeTest;
-
-TEST_F(KnownLaggingNodeIssueTest, NodeWithoutTheControllerSplitsAfterBalancerOff) {
-  ShardId shard = 2;
-  while (test_.GetLeaderIndex(shard) == test_.GetLeaderIndex(kControllerGroup)) ++shard;
-  test_.MkdirOnShard("/hot", shard);
-  ASSERT_EQ(SetBalancer(true).message(), "");
-  test_.simulator().RunFor(3s);
-  test_.BlockCallsTo(kControllerGroup);
-  ASSERT_EQ(SetBalancer(false).message(), "");
-  std::vector<Future> creates(5000);
-  for (size_t index = 0; index < creates.size(); ++index) {
-    creates[index] = test_.StartCreate(fmt::format("/hot/{}", index));
-    test_.simulator().RunFor(400us);
+// The leader of the shard of /hot reaches the other nodes, but its calls to the controller fail.
+class UnreachableControllerTest : public LaggingNodeTest {
+ protected:
+  void BlockController(bool is_balancer_enabled) {
+    while (test_.GetLeaderIndex(shard_) == test_.GetLeaderIndex(kControllerGroup)) ++shard_;
+    test_.MkdirOnShard("/hot", shard_);
+    ASSERT_EQ(SetBalancer(is_balancer_enabled).message(), "");
+    test_.simulator().RunFor(3s);
+    test_.BlockCallsTo(kControllerGroup);
   }
-  for (const Future& create : creates) ASSERT_EQ(test_.Wait(create), ErrorCode::kOk);
-  ClusterMember& leader = *test_.cluster().FindMember(test_.GetLeaderIndex(shard));
-  const uint64_t migration_count =
-      leader.replicas().FindReplica(shard)->GetSummary().counters().migrations();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(migration_count, 0), "migration_count");
+
+  uint64_t CountMigrationsAfterBurst() {
+    std::vector<Future> creates(5000);
+    for (size_t index = 0; index < creates.size(); ++index) {
+      creates[index] = test_.StartCreate(fmt::format("/hot/{}", index));
+      test_.simulator().RunFor(400us);
+    }
+    for (const Future& create : creates) EXPECT_EQ(test_.Wait(create), ErrorCode::kOk);
+    ClusterMember& leader = *test_.cluster().FindMember(test_.GetLeaderIndex(shard_));
+    return leader.replicas().FindReplica(shard_)->GetSummary().counters().migrations();
+  }
+
+  ShardId shard_ = 2;
+};
+
+TEST_F(UnreachableControllerTest, NodeSplitsNothingAfterBalancerOff) {
+  BlockController(/*is_balancer_enabled=*/true);
+  ASSERT_EQ(SetBalancer(false).message(), "");
+  EXPECT_EQ(CountMigrationsAfterBurst(), 0);
+}
+
+TEST_F(UnreachableControllerTest, NodeSplitsWhileTheBalancerStaysOn) {
+  BlockController(/*is_balancer_enabled=*/true);
+  test_.simulator().RunFor(5s);
+  EXPECT_GT(CountMigrationsAfterBurst(), 0);
+}
+
+TEST_F(UnreachableControllerTest, NodeSplitsAgainAfterBalancerOffAndOn) {
+  BlockController(/*is_balancer_enabled=*/true);
+  ASSERT_EQ(SetBalancer(false).message(), "");
+  test_.simulator().RunFor(2s);
+  ASSERT_EQ(SetBalancer(true).message(), "");
+  test_.simulator().RunFor(2s);
+  EXPECT_GT(CountMigrationsAfterBurst(), 0);
 }
 
 }  // namespace
