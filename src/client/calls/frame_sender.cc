@@ -6,6 +6,12 @@
 namespace ridgeway {
 namespace {
 
+// This many small results take about half of kMinRetryQuotaBytes.
+constexpr uint64_t kMaxRetainedResultCount = 4;
+// Values of WriteSession::dependency.
+constexpr uint32_t kNoShard = 0;
+constexpr uint32_t kUnknownShard = UINT32_MAX;
+
 using Delivery = ClientTransport::Delivery;
 
 // This many calls at once are bulk work, which uses TCP while it is sustained. Independent
@@ -77,7 +83,6 @@ bool IsCrossShardRename(const Call& write) {
 // Returns true if a rename into another shard may make the shard retain kMinRetryQuotaBytes for
 // `session`. That takes less time than IsBlocked needs, and a refused write cannot change sessions.
 bool MayFillMinQuota(const WriteSession& session) {
-  constexpr uint64_t kMaxRetainedResultCount = 4;
   if (session.writes_in_doubt.empty()) return false;
   const uint64_t lowest_sequence = session.writes_in_doubt.front().request.write_id.sequence;
   return lowest_sequence <= session.last_cross_shard_sequence &&
@@ -85,10 +90,21 @@ bool MayFillMinQuota(const WriteSession& session) {
           session.retained_result_bytes >= kMinRetryQuotaBytes / 2);
 }
 
+// Returns true if the oldest write of `session` is a rename into a third shard that is late, or
+// that several later writes have all overtaken. Ordinary concurrent renames rarely meet either
+// condition.
+bool AwaitsOtherDestination(const WriteSession& session, const Call& rename, TimePoint now) {
+  if (session.writes_in_doubt.empty()) return false;
+  const Call& oldest = session.writes_in_doubt.front();
+  const uint64_t last_sequence_in_doubt = session.writes_in_doubt.back().request.write_id.sequence;
+  return IsCrossShardRename(oldest) && !oldest.binding.waits_for_space &&
+         oldest.progress.destination_shard != rename.progress.destination_shard &&
+         (now - oldest.binding.first_sent_at > kWriteTimeoutSlack ||
+          session.next_sequence - last_sequence_in_doubt > kMaxRetainedResultCount);
+}
+
 // Returns the same value for writes that are likely to wait for the same other shard.
 uint32_t GetDependency(const Call& write) {
-  constexpr uint32_t kNoShard = 0;
-  constexpr uint32_t kUnknownShard = UINT32_MAX;
   if (write.request.operation == Operation::kRename) return write.progress.destination_shard;
   return MayNeedTransaction(write.request.operation) ? kUnknownShard : kNoShard;
 }
@@ -99,11 +115,16 @@ uint8_t ChooseSessionIndex(const Call& write, TimePoint now) {
   constexpr size_t kMaxSessionCount = 64;
   constexpr size_t kMaxSessionsPerDependency = 4;
   auto& sessions = write.binding.channel->sessions;
-  if (!IsBlocked(sessions[0], now) &&
-      (IsCrossShardRename(write) || !MayFillMinQuota(sessions[0]))) {
-    return 0;
+  uint32_t dependency = GetDependency(write);
+  if (!IsBlocked(sessions[0], now)) {
+    if (IsCrossShardRename(write)) {
+      if (!AwaitsOtherDestination(sessions[0], write, now)) return 0;
+      // The table may be short of space, so all destinations share one session.
+      dependency = kUnknownShard;
+    } else if (!MayFillMinQuota(sessions[0])) {
+      return 0;
+    }
   }
-  const uint32_t dependency = GetDependency(write);
   size_t blocked_count = 0;
   for (size_t index = 1; index < sessions.size(); ++index) {
     if (sessions[index].dependency != dependency) continue;

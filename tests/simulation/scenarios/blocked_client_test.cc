@@ -28,6 +28,24 @@ class MinRetryQuotaTest : public testing::Test {
         500, [&](int index) { return test_.StartCreate(fmt::format("/{}-{}", prefix, index)); });
   }
 
+  Future StartHealthyRename(int index) {
+    return test_.StartRename(fmt::format("/before-{}", index + 1),
+                             fmt::format("/healthy/{}", index));
+  }
+
+  // Returns true if 100 concurrent renames take over 200 ms.
+  bool HasDelayedConcurrentRename() {
+    std::vector<Future> renames(100);
+    for (int index = 0; index < std::ssize(renames); ++index)
+      renames[index] = StartHealthyRename(index);
+    test_.simulator().RunFor(200ms);
+    const bool is_delayed =
+        std::ranges::any_of(renames, [](const Future& rename) { return !rename->has_value(); });
+    test_.UnblockCalls();
+    for (const Future& rename : renames) EXPECT_EQ(test_.Wait(rename), ErrorCode::kOk);
+    return is_delayed;
+  }
+
   void SetUp() override {
     test_.MkdirOnShard("/paused", 2);
     test_.MkdirOnShard("/healthy", 3);
@@ -58,11 +76,18 @@ TEST_F(MinRetryQuotaTest, BlockedRenameDelaysNoConcurrentCreates) {
   EXPECT_THAT(creates, testing::Each(testing::Pointee(ErrorCode::kOk)));
 }
 
-TEST_F(MinRetryQuotaTest, KnownIssueBlockedRenameDelaysRenamesIntoAnotherShard) {
-  const bool is_delayed = HasDelayedWrite(100, [&](int index) {
-    return test_.StartRename(fmt::format("/before-{}", index + 1),
-                             fmt::format("/healthy/{}", index));
-  });
+TEST_F(MinRetryQuotaTest, BlockedRenameDelaysNoSuccessiveRenamesIntoAnotherShard) {
+  EXPECT_FALSE(HasDelayedWrite(100, [&](int index) { return StartHealthyRename(index); }));
+}
+
+TEST_F(MinRetryQuotaTest, LateRenameDelaysNoConcurrentRenamesIntoAnotherShard) {
+  test_.simulator().RunFor(30ms);
+  EXPECT_FALSE(HasDelayedConcurrentRename());
+}
+
+// A known issue: these renames join the session before any sign that its oldest write is blocked.
+TEST_F(MinRetryQuotaTest, KnownIssueBlockedRenameDelaysABurstThatDirectlyFollowsIt) {
+  const bool is_delayed = HasDelayedConcurrentRename();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_delayed), "is_delayed");
 }
 
