@@ -27,14 +27,10 @@ bulk import are exempt, which is a growth by ten size caps within 5 s. All polic
 | Queued moves undid an acknowledged `admin migrate`; a lead of a tester of the fixes, a model | The balancer learned of a command from its event, which follows the reply. And an action had the sequence of its round's end | The controller protects the directory from the command's start. An action has the sequence of its round's start |
 
 **What remains.** During a bulk import, a subdirectory can return to its parent's former shard (`KnownBalancerIssueTest.BulkImportReturnsEntriesToAShard`). A merged directory's records do not
-pass to its parent. A node that is cut off from the controller goes on splitting hot directories, as it must while the controller is down.
+pass to its parent.
 
 **Tests.** `CooldownTest`, `NoHotSplitStartsDirectlyAfterItIsTurnedOff` and `SteadyGrowthReturnsNoEntryToAShard`.
 
 **Cost.** About 25 bytes in an event for each record. `admin balancer off` takes up to a report interval longer. In a slower growth, the first shard can stay small for five minutes.
 
-**Expected failures.** `CooldownTest.KnownIssueMergedDirectoriesReturnToTheShardThatTheyLeft` and
-`KnownLaggingNodeIssueTest.NodeWithoutTheControllerSplitsAfterBalancerOff`.
-
-A cut-off node cannot tell whether the controller is down or has been told to stop. A lease on its hints would end hot splits during each outage of the
-controller, and a command that waits for every node would fail while one is down. Neither was built.
+**Expected failures.** `CooldownTest.KnownIssueMergedDirectoriesReturnToTheShardThatTheyLeft`.

@@ -45,5 +45,9 @@ A table that is half full leaves a client 512 bytes, about ten results. Those fi
 
 **Tests.** `MinRetryQuotaTest`, whose first case was an expected failure. It gets the minimum quota from a small table, and not from other clients' results.
 
-**Open.** Renames into a third shard still wait (`KnownIssueBlockedRenameDelaysRenamesIntoAnotherShard`). The same rule would give each client with concurrent renames
-a session for each destination, in a table that is short of space. A second session for all renames has already failed that way; see above.
+**Renames into a third shard** still waited. The same rule would give each client with concurrent renames a session for each destination, in a table that is short
+of space. So they leave the first session only if its oldest write is a rename into another shard that is 30 ms old, or if the last four writes have all ended before it.
+And they share one further session, that of `rmdir` and `remove_tree`. 2,000 random runs pass, three tenths of them with small tables.
+
+**Open.** Over ten concurrent renames that start within those 30 ms join the first session, and wait (`KnownIssueBlockedRenameDelaysABurstThatDirectlyFollowsIt`).
+To end that, a client must release results above a write in doubt, which changes the protocol and the stored table.
