@@ -99,18 +99,17 @@ def list_fsspec_callers() -> list[CodeType]:
     return [frame.f_code for frame in _list_callers_in("fsspec")]
 
 
-def list_wrapper_exits(*other_packages: str) -> list[BaseException | None]:
+def list_wrapper_exits() -> list[BaseException | None]:
     """Returns the exception that each calling __exit__ of a library's file or writer has got."""
     exits = [frame.f_locals
-             for frame in _list_callers_in(*_WRAPPER_PACKAGES - {"contextlib"}, *other_packages)
-             if frame.f_code.co_name == "__exit__" and _get_package(frame) in _WRAPPER_PACKAGES]
+             for frame in _list_callers_in(*_WRAPPER_PACKAGES - {"contextlib"})
+             if frame.f_code.co_name == "__exit__"]
     return [next((value for value in (*variables.values(), *variables.get("args", ()))
                   if isinstance(value, BaseException)), None) for variables in exits]
 
 
-def find_wrapper_exception(*other_packages: str) -> BaseException | None:
-    """The call from the wrapper may pass through `other_packages`."""
-    return next((error for error in list_wrapper_exits(*other_packages) if error is not None), None)
+def find_wrapper_exception() -> BaseException | None:
+    return next((error for error in list_wrapper_exits() if error is not None), None)
 
 
 def find_upload_exception() -> BaseException | None:

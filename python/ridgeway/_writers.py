@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import errno
+import functools
 import io
 import posixpath
 import sys
@@ -12,9 +13,11 @@ import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import fsspec
 from fsspec.compression import compr
 from fsspec.core import OpenFile
 from fsspec.implementations.cached import LocalTempFile
+from fsspec.implementations.zip import ZipFileSystem
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ridgeway import Location
@@ -28,6 +31,8 @@ from ridgeway._finalizers import call_after_other_finalizers
 from ridgeway._new_object import NewObject
 from ridgeway._wrappers import create_open_file_error, find_wrapped_ridgeway
 from ridgeway.object_store import ObjectStore
+
+_OPEN_URL_CODE = fsspec.core.open.__code__
 
 
 class _Codec:
@@ -55,6 +60,22 @@ def adapt_codecs() -> None:
                   if name is not None and not isinstance(codec, _Codec)})
 
 
+def adapt_open_file() -> None:
+    """An OpenFile closes only its member, and leaves the zip archive to a finalizer."""
+    close_member = OpenFile.close
+
+    @functools.wraps(close_member)
+    def close_open_file(open_file: OpenFile) -> None:
+        archive = open_file.fs
+        if (open_file.fobjects and isinstance(archive, ZipFileSystem)
+                and isinstance(archive.fo, FileWriter)):
+            archive.fo.end_member_block(functools.partial(close_member, open_file), archive.close)
+        else:
+            close_member(open_file)
+
+    OpenFile.close = close_open_file
+
+
 class FileWriter(io.BufferedIOBase):
     """Writes one new object, and then gives it the file's name with one write to the service.
 
@@ -80,6 +101,7 @@ class FileWriter(io.BufferedIOBase):
         self._is_archive = is_called_by_zip_file_system("__init__")
         self._has_member_block_ended = False
         callers = list_fsspec_callers()
+        self._has_one_member = self._is_archive and _OPEN_URL_CODE in callers
         self._is_in_block = (OpenFile.__enter__.__code__ in callers
                              and OpenFile.open.__code__ not in callers)
         self._ends_with_trailer = False  # Tracked only in a transaction.
@@ -150,10 +172,6 @@ class FileWriter(io.BufferedIOBase):
             self._offset += len(data)
             self._ends_with_trailer = (not self.autocommit and is_called_by_encoder_close(self)
                                        and not self._has_failed_block())
-        if self._is_archive and list_wrapper_exits("zipfile"):
-            self._has_member_block_ended = True
-            if find_wrapper_exception("zipfile") is not None:
-                self._error = OSError(errno.ECANCELED, "a member's block has failed", self.path)
         return len(data)
 
     def flush(self) -> None:
@@ -163,6 +181,16 @@ class FileWriter(io.BufferedIOBase):
                 and not self._is_archive_abandoned()):
             self._is_archive = False
             self._finish()
+
+    def end_member_block(self, close_member: Callable[[], None],
+                         close_archive: Callable[[], None]) -> None:
+        """The archive of fsspec.open is complete with its only member."""
+        if self._is_archive and find_wrapper_exception() is not None:
+            self._error = OSError(errno.ECANCELED, "a member's block has failed", self.path)
+        close_member()
+        self._has_member_block_ended = True
+        if self._has_one_member and find_wrapper_exception() is None:
+            close_archive()
 
     def copy_from(self, contents: Contents) -> None:
         """In mode "ab", the commit then fails if the file has changed since `contents`."""
@@ -267,7 +295,7 @@ class FileWriter(io.BufferedIOBase):
         return self._lock
 
     def _is_archive_abandoned(self) -> bool:
-        """The archive of a chained URL is complete, although only a finalizer closes it."""
+        """The archive of fsspec.open_files is complete, although only a finalizer closes it."""
         return (self._is_archive and not self._has_member_block_ended
                 and is_called_by_zip_file_system("__del__"))
 

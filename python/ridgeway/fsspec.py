@@ -27,7 +27,7 @@ from ridgeway._errors import is_refusal
 from ridgeway._transaction import Transaction
 from ridgeway._traversal import Traversal
 from ridgeway._wrappers import adapt_wrapper_transactions
-from ridgeway._writers import FileWriter, TextWriter, adapt_codecs
+from ridgeway._writers import FileWriter, TextWriter, adapt_codecs, adapt_open_file
 from ridgeway.object_store import FsspecObjectStore, ObjectStore
 
 # Before 2023.9, find omits its root, and expand_path may pass a maxdepth of 0 that stands for 1.
@@ -584,4 +584,5 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
 
 fsspec.register_implementation("ridgeway", RidgewayFileSystem, clobber=True)
 adapt_wrapper_transactions()
+adapt_open_file()
 adapt_arrow_copy()

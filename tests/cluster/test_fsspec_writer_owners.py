@@ -19,6 +19,7 @@ from unittest import mock
 import fsspec
 import pytest
 
+from expected_failure import convert_setup_assertions
 from test_fsspec_writers import count_objects, file_system, path
 
 __all__ = ["file_system", "path"]  # Fixtures.
@@ -77,6 +78,49 @@ def test_chained_zip_url_stores_the_archive_unless_its_block_fails(file_system, 
     write_member(fails=False)
     gc.collect()
     assert read_member(file_system, path) == b"new"
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("closes_member", [False, True])
+def test_block_of_a_chained_zip_url_stores_the_archive_or_raises(file_system, directory, path,
+                                                                 closes_member):
+    def write_member(target):
+        with fsspec.open(f"zip://member::ridgeway://{target}", "wb", zip={"mode": "w"},
+                         ridgeway=file_system.storage_options) as file:
+            file.write(b"new")
+            if closes_member:
+                file.close()
+
+    write_member(path)
+    assert read_member(file_system, path) == b"new"
+    with pytest.raises(IsADirectoryError):
+        write_member(directory)
+
+
+def test_members_of_open_files_share_one_archive(file_system, path):
+    members = fsspec.open_files(f"zip://*::ridgeway://{path}", "wb", num=2, zip={"mode": "w"},
+                                ridgeway=file_system.storage_options)
+    for member in members:
+        with member as file:
+            file.write(b"new")
+            file.close()
+    del members, member, file
+    gc.collect()
+    assert zipfile.ZipFile(io.BytesIO(file_system.cat(path))).namelist() == ["0", "1"]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finalizer commits the archive")
+def test_open_files_reports_that_its_archive_was_not_stored(request):
+    with convert_setup_assertions():
+        file_system, directory = map(request.getfixturevalue, ["file_system", "directory"])
+    with contextlib.suppress(IsADirectoryError):
+        with fsspec.open_files(f"zip://*::ridgeway://{directory}", "wb", zip={"mode": "w"},
+                               ridgeway=file_system.storage_options)[0] as file:
+            file.write(b"new")
+        del file
+        gc.collect()
+        assert file_system.isfile(directory)
 
 
 @pytest.mark.parametrize("ending", ["del owner; gc.collect()", "sys.exit()"])

@@ -1,0 +1,17 @@
+# The block of a chained zip URL succeeded without an archive
+
+Found by the client tester, a model.
+
+**Symptom.** `with fsspec.open("zip://member::ridgeway://...")` stored nothing if a wrapper had closed the member, or if the commit failed.
+
+**Cause.** The writer learned of the block's end only from a write during its exit, and a closed member writes nothing. The commit ran in the
+finalizer of `ZipFileSystem`, which drops exceptions.
+
+**Fix.** A patch of `OpenFile.close` tells the writer. An archive that `fsspec.open` has created is stored there, so an error reaches the caller.
+
+**Test.** `test_block_of_a_chained_zip_url_stores_the_archive_or_raises`, and the test after it.
+
+**Cost.** A program can no longer add members to such an archive after the block.
+
+**Open,** as an expected failure: the members of `fsspec.open_files` share an archive, and no block is known to be the last. A finalizer still
+stores that archive, and only prints an error.
