@@ -58,8 +58,9 @@ void Leader::StepTowardVoters(const std::vector<NodeId>& voters, const FailureDo
 
 void Leader::TransferLeadership(NodeId target) {
   if (transfer_target_ != kNoNode) return;
-  // In an idle group, only a new entry shows whose disk still syncs.
-  if (state_.conditions.is_disk_stalled &&
+  // In an idle group, only a new entry shows whose disk still syncs. On a disk that is always slow,
+  // the sync of that entry would count as the next stall, and the entries would never end.
+  if (state_.conditions.is_disk_stalled && state_.GetSyncAllowance() < state_.options.disk_stall_timeout &&
       state_.log.GetDurableIndex() == state_.log.GetLastIndex()) {
     state_.AppendEntry({state_.term, EntryType::kNoOp, {}});
   }

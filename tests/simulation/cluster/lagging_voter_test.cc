@@ -24,6 +24,22 @@ TEST_P(LaggingVoterTest, ClusterSettlesOnlyAfterARestartedFollowerHasCaughtUp) {
   EXPECT_TRUE(cluster_->WaitUntilSettled(10s)) << GetStatus().DebugString();
 }
 
+TEST_P(LaggingVoterTest, ClusterWithSlowSyncsSettles) {
+  StartCluster({});
+  for (size_t index = 0; index < 3; ++index) {
+    DiskConditions& conditions = cluster_->GetMachine(index).GetDisk().GetConditions();
+    conditions.min_latency = conditions.max_latency = 300ms;
+  }
+  for (int count = 0; count < 5; ++count) {
+    ASSERT_EQ(Create("/" + std::to_string(count)), ErrorCode::kOk);
+  }
+  EXPECT_TRUE(cluster_->WaitUntilSettled(10s)) << GetStatus().DebugString();
+  cluster_->GetMachine(0).Kill();
+  cluster_->StartNode(0);
+  simulator_.RunFor(5s);
+  EXPECT_TRUE(cluster_->WaitUntilSettled(30s)) << GetStatus().DebugString();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LaggingVoterTest, GetTestSeeds());
 
 }  // namespace
