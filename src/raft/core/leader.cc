@@ -60,7 +60,8 @@ void Leader::TransferLeadership(NodeId target) {
   if (transfer_target_ != kNoNode) return;
   // In an idle group, only a new entry shows whose disk still syncs. On a disk that is always slow,
   // the sync of that entry would count as the next stall, and the entries would never end.
-  if (state_.conditions.is_disk_stalled && state_.GetSyncAllowance() < state_.options.disk_stall_timeout &&
+  if (state_.conditions.is_disk_stalled &&
+      state_.GetSyncAllowance() < state_.options.disk_stall_timeout &&
       state_.log.GetDurableIndex() == state_.log.GetLastIndex()) {
     state_.AppendEntry({state_.term, EntryType::kNoOp, {}});
   }
@@ -130,6 +131,11 @@ bool Leader::Tick() {
   // Such a leader serves nothing. It was elected only to pass its log to the voters.
   if (!state_.IsVoter() && state_.commit_index >= term_start_.index) return false;
   const TimePoint now = state_.environment.Now();
+  // During a long pause, the others may have used a later term. If one of them has been rolled back
+  // since, it could complete a quorum for this term, and no election would skip the forgotten one.
+  // With three voters, it is still in recovery when this leader steps down for lack of a quorum.
+  const Duration tick_gap = now - std::exchange(last_tick_time_, now);
+  if (tick_gap > 2 * state_.options.election_timeout && state_.GetVoters().size() > 3) return false;
   const bool may_suspect = now >= state_.conditions.suspicion_time;
   const TimePoint unresponsive_since = now - state_.options.election_timeout;
   current_threshold_index_ = std::exchange(tick_commit_index_, state_.commit_index);

@@ -69,7 +69,8 @@ class Leader {
 
   NodeId removed_member_ = kNoNode;  // Is notified once its removal has committed.
 
-  TimePoint start_time_;     // No earlier than the initial Progress::quorum_time.
+  TimePoint start_time_;  // No earlier than the initial Progress::quorum_time.
+  TimePoint last_tick_time_ = state_.environment.Now();
   bool must_leave_ = false;  // During the choice of a target for the leader's own removal.
   NodeId transfer_target_ = kNoNode;
   TimePoint transfer_deadline_;

@@ -356,34 +356,59 @@ TEST(TermBoundariesTest, LargestSkipOutlastsAnyNumberOfElections) {
 class FiveVoterRollbackTest : public UnwitnessedRollbackTest {
  protected:
   FiveVoterRollbackTest() : UnwitnessedRollbackTest(MakeSmallLogOptions(), 5) {}
+
+  void StopOldDiskAndChangeLeader() {
+    ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 3, 4}));
+    cluster.GetMachine(2).Kill();
+    ChangeLeaderRepeatedly(1);
+  }
+
+  // Node 3 resumes before node 2 or 4 campaigns. The witness has a later term and a compacted log.
+  void ForkHistoryWithPausedLeader() {
+    ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 2, 3, 4, 5}));
+    cluster.FindGroup(1, kGroup)->TransferLeadership(3);
+    RunFor(3s);
+    cluster.GetMachine(3).Pause();
+    Isolate(3);
+    cluster.GetMachine(4).Kill();
+    const simulation::DiskImage image = GetDisk(2).CopyImage();
+    const GroupHistory common_history = cluster.GetHistory(kGroup);
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, 2000));
+    RunFor(3s);
+    witness_status_ = cluster.GetStatus(1, kGroup);
+    for (const NodeId node : {1, 2, 5}) cluster.GetMachine(node).LosePower();
+    cluster.GetNetwork().Heal();
+    GetDisk(2).RollBack(image);
+    cluster.GetHistory(kGroup) = common_history;
+    StartNode(2);
+    StartNode(4);
+    RunFor(170ms);
+    cluster.GetMachine(3).Resume();
+    RunFor(1s);
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, 5));
+    EXPECT_GT(cluster.GetStatus(3, kGroup).term, witness_status_.term);
+    witnesses_ = {1, 5};
+  }
 };
 
-// Node 3 keeps its term with nodes 2 and 4. The witness has a later term and has compacted its log.
 TEST_F(FiveVoterRollbackTest, WitnessDoesNotReplaceTheHistoryOfAPausedLeader) {
-  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 2, 3, 4, 5}));
-  cluster.FindGroup(1, kGroup)->TransferLeadership(3);
-  RunFor(3s);
-  const uint64_t term = cluster.GetStatus(3, kGroup).term;
-  cluster.GetMachine(3).Pause();
-  Isolate(3);
-  cluster.GetMachine(4).Kill();
-  const simulation::DiskImage image = GetDisk(2).CopyImage();
-  const GroupHistory common_history = cluster.GetHistory(kGroup);
+  ASSERT_NO_FATAL_FAILURE(ForkHistoryWithPausedLeader());
+  ExpectWitnessToKeepItsLog();
+}
+
+TEST_F(FiveVoterRollbackTest, WitnessRefusesAppendsWhileTheOldDiskIsDown) {
+  ASSERT_NO_FATAL_FAILURE(ForkHistoryWithPausedLeader());
+  StopOldDiskAndChangeLeader();
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 2010));
+  ExpectWitnessToKeepItsLog();
+}
+
+TEST_F(FiveVoterRollbackTest, WitnessRefusesASnapshotAfterManyTerms) {
+  ASSERT_NO_FATAL_FAILURE(ForkHistoryWithPausedLeader());
+  StopOldDiskAndChangeLeader();
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 2010));
+  ChangeLeaderRepeatedly(40);
   ASSERT_TRUE(cluster.CommitCommands(kGroup, 2000));
-  RunFor(3s);
-  witness_status_ = cluster.GetStatus(1, kGroup);
-  for (const NodeId node : {1, 2, 5}) cluster.GetMachine(node).LosePower();
-  cluster.GetNetwork().Heal();
-  GetDisk(2).RollBack(image);
-  cluster.GetHistory(kGroup) = common_history;
-  StartNode(2);
-  StartNode(4);
-  RunFor(170ms);
-  cluster.GetMachine(3).Resume();
-  RunFor(1s);
-  ASSERT_TRUE(cluster.CommitCommands(kGroup, 5));
-  ASSERT_EQ(cluster.GetStatus(3, kGroup).term, term);
-  witnesses_ = {1, 5};
   ExpectWitnessToKeepItsLog();
 }
 
