@@ -35,7 +35,10 @@ After 32 further terms, the boundary at which the histories separated was droppe
 (`WitnessRefuses*AfterManyTerms*`, `TermBoundariesTest`). Each costs about 20 bytes in snapshots, group metadata, removals and recovery replies. Treating a replica that cannot compare as diverged was rejected:
 it would freeze every node that had merely been down for 32 elections.
 
-**Still open.** The loss itself. With five voters, a paused leader that keeps its term leaves no skip, so after 32 further terms only the notice protects the witness.
+With five voters, a paused leader that kept its term left no skip. The next election reused the witness's term, and while the rolled-back node was down, the witness joined the other history unreported. Such a leader
+now steps down after a pause of 480 ms (`FiveVoterRollbackTest`), which costs an election if all voters pause together.
+
+**Still open.** The loss itself.
 
 **Tests.** `FiveVoterRollbackTest`, `UnwitnessedRollbackTest`, whose `KnownIssue` cases are the expected failures, and `tests/cluster/test_old_disks.py`.
 
