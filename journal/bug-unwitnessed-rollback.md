@@ -38,7 +38,11 @@ it would freeze every node that had merely been down for 32 elections.
 With five voters, a paused leader that kept its term left no skip. The next election reused the witness's term, and while the rolled-back node was down, the witness joined the other history unreported. Such a leader
 now steps down after a pause of 480 ms (`FiveVoterRollbackTest`), which costs an election if all voters pause together.
 
-**Still open.** The loss itself.
+That first version assumed that three voters were safe, and that only a pause mattered. A review by a developer, a model, refuted both in the simulator (`*SkipsTheTermOfTheWitness`). Replies that wait in a paused
+leader's socket make its quorum look recent, and a leader without a spare voter outlasts a partition of 1.9 s. So 480 ms without a quorum now count like a pause, and a leader of up to three voters then steps down if a voter is in recovery.
+That costs an election when the only follower restarts, or when one of the last three of five voters stalls for 480 ms.
+
+**Still open.** The loss itself. By reasoning, a leader cannot notice a pause that also stops its monotonic clock.
 
 **Tests.** `FiveVoterRollbackTest`, `UnwitnessedRollbackTest`, whose `KnownIssue` cases are the expected failures, and `tests/cluster/test_old_disks.py`.
 

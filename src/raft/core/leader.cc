@@ -81,7 +81,10 @@ void Leader::HandleAppendReply(NodeId sender, const Message& reply) {
   follower->HandleReply(reply, state_.log);
   follower->is_active = true;
   follower->reply_time = state_.environment.Now();
-  if (reply.HasFlag(kRecovering)) return;
+  if (reply.HasFlag(kRecovering)) {
+    has_recovering_voter_ |= ContainsNode(state_.GetVoters(), sender);
+    return;
+  }
   follower->quorum_time = follower->reply_time;
   if (follower->quorum_index > previous_quorum_index) AdvanceCommitIndex();
 }
@@ -131,11 +134,7 @@ bool Leader::Tick() {
   // Such a leader serves nothing. It was elected only to pass its log to the voters.
   if (!state_.IsVoter() && state_.commit_index >= term_start_.index) return false;
   const TimePoint now = state_.environment.Now();
-  // During a long pause, the others may have used a later term. If one of them has been rolled back
-  // since, it could complete a quorum for this term, and no election would skip the forgotten one.
-  // With three voters, it is still in recovery when this leader steps down for lack of a quorum.
-  const Duration tick_gap = now - std::exchange(last_tick_time_, now);
-  if (tick_gap > 2 * state_.options.election_timeout && state_.GetVoters().size() > 3) return false;
+  if (DetectPossibleRollback(now)) return false;
   const bool may_suspect = now >= state_.conditions.suspicion_time;
   const TimePoint unresponsive_since = now - state_.options.election_timeout;
   current_threshold_index_ = std::exchange(tick_commit_index_, state_.commit_index);
@@ -159,18 +158,38 @@ bool Leader::Tick() {
   return !may_suspect || HasRecentQuorum(now);
 }
 
+// While this leader was paused or lacked a quorum, the others may have used a later term. A voter
+// that has been rolled back since could complete a quorum for this term, and no election would skip
+// the forgotten one. Of three voters, it cannot leave recovery before it has reached this leader or
+// its witness. Of more, it can.
+bool Leader::DetectPossibleRollback(TimePoint now) {
+  const Duration min_outage = 2 * state_.options.election_timeout;
+  const bool has_recovering_voter = std::exchange(has_recovering_voter_, false);
+  if (std::min(std::exchange(last_tick_time_, now), GetQuorumTime(now)) < now - min_outage) {
+    // Replies that were queued during the outage can hide its continuation for `min_outage`.
+    outage_expiry_ = now + 2 * min_outage;
+  }
+  return now < outage_expiry_ && (has_recovering_voter || state_.GetVoters().size() > 3);
+}
+
+TimePoint Leader::GetContactTime(NodeId voter, TimePoint now) {
+  return voter == state_.self ? now : replicator_.FindFollower(voter)->quorum_time;
+}
+
+TimePoint Leader::GetQuorumTime(TimePoint now) {
+  return GetQuorumValue(state_.GetMembership(),
+                        [&](NodeId voter) { return GetContactTime(voter, now); });
+}
+
 // Stepping down helps only if the other voters can elect a leader. If the last quorum already had
 // no spare voter, they probably cannot, and an election would need the same slow follower.
 bool Leader::HasRecentQuorum(TimePoint now) {
-  const auto get_contact_time = [&](NodeId voter) {
-    return voter == state_.self ? now : replicator_.FindFollower(voter)->quorum_time;
-  };
-  const TimePoint quorum_time = GetQuorumValue(state_.GetMembership(), get_contact_time);
+  const TimePoint quorum_time = GetQuorumTime(now);
   const Duration timeout = state_.options.election_timeout;
   if (quorum_time >= now - timeout) return true;
   const bool can_others_elect = HasQuorum(state_.GetMembership(), [&](NodeId voter) {
     return voter != state_.self &&
-           get_contact_time(voter) > std::max(quorum_time - timeout, start_time_);
+           GetContactTime(voter, now) > std::max(quorum_time - timeout, start_time_);
   });
   return !can_others_elect && quorum_time >= now - kMinimalQuorumTimeoutFactor * timeout;
 }

@@ -40,12 +40,15 @@ class Leader {
   void HandlePeerDisconnected(NodeId peer);
   void AdvanceCommitIndex();
 
-  // Schedules the heartbeats. Returns false if a majority has been silent for too long.
+  // Schedules the heartbeats. Returns false if this leader must step down.
   bool Tick();
 
   void Flush();
 
  private:
+  bool DetectPossibleRollback(TimePoint now);
+  TimePoint GetContactTime(NodeId voter, TimePoint now);
+  TimePoint GetQuorumTime(TimePoint now);
   bool HasRecentQuorum(TimePoint now);
   bool IsCurrent(NodeId node);
   bool IsTransferTarget(const Progress& follower) const;
@@ -69,8 +72,11 @@ class Leader {
 
   NodeId removed_member_ = kNoNode;  // Is notified once its removal has committed.
 
-  TimePoint start_time_;  // No earlier than the initial Progress::quorum_time.
   TimePoint last_tick_time_ = state_.environment.Now();
+  TimePoint outage_expiry_;  // Until then, a pause or a loss of the quorum counts as recent.
+  bool has_recovering_voter_ = false;  // One has replied since the last tick.
+
+  TimePoint start_time_;     // No earlier than the initial Progress::quorum_time.
   bool must_leave_ = false;  // During the choice of a target for the leader's own removal.
   NodeId transfer_target_ = kNoNode;
   TimePoint transfer_deadline_;

@@ -226,6 +226,29 @@ class UnwitnessedRollbackTest : public HostTest {
     }
   }
 
+  // Isolates the leader, node 3. Node 2 commits a later term with `witnesses`, and forgets it.
+  void RollBackWithoutLeader(const std::vector<NodeId>& witnesses) {
+    Isolate(3);
+    const simulation::DiskImage image = GetDisk(2).CopyImage();
+    const GroupHistory common_history = cluster.GetHistory(kGroup);
+    RunFor(900ms);
+    witness_status_ = cluster.GetStatus(1, kGroup);
+    ASSERT_GT(witness_status_.last_term, cluster.GetStatus(3, kGroup).term);
+    witnesses_ = witnesses;
+    for (const NodeId node : witnesses) cluster.GetMachine(node).LosePower();
+    cluster.GetMachine(2).LosePower();
+    GetDisk(2).RollBack(image);
+    cluster.GetHistory(kGroup) = common_history;
+    StartNode(2);
+  }
+
+  void ExpectTermSkip() {
+    RunFor(1s);
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, 5));
+    EXPECT_GT(cluster.GetStatus(3, kGroup).term, witness_status_.term);
+    ExpectWitnessToKeepItsLog();
+  }
+
   std::vector<NodeId> witnesses_{1};
   GroupStatus witness_status_;
 };
@@ -266,6 +289,38 @@ TEST_F(UnwitnessedRollbackTest, WitnessKeepsItsLogIfTheThirdNodeWasAPausedLeader
   RunFor(1s);
   ASSERT_TRUE(cluster.CommitCommands(kGroup, 100));
   ExpectWitnessToKeepItsLog();
+}
+
+// Node 3 reads replies from before its pause, which make its quorum look recent.
+TEST_F(UnwitnessedRollbackTest, PausedLeaderWithUnreadRepliesSkipsTheTermOfTheWitness) {
+  cluster.FindGroup(1, kGroup)->TransferLeadership(3);
+  RunFor(3s);
+  bool has_sent_append = false;
+  cluster.GetNetwork().SetFilter([&](const simulation::Message& message) {
+    has_sent_append |= message.source == cluster.GetAddress(3);
+    return true;
+  });
+  while (!has_sent_append) RunFor(10us);
+  cluster.GetNetwork().SetFilter({});
+  cluster.GetMachine(3).Pause();
+  RunFor(20ms);
+  ASSERT_NO_FATAL_FAILURE(RollBackWithoutLeader({1}));
+  cluster.GetNetwork().Heal();
+  RunFor(100ms);
+  cluster.GetMachine(3).Resume();
+  ExpectTermSkip();
+}
+
+// A leader whose quorum had no spare voter outlasts the partition.
+TEST_F(UnwitnessedRollbackTest, PartitionedLeaderSkipsTheTermOfTheWitness) {
+  cluster.FindGroup(1, kGroup)->TransferLeadership(3);
+  RunFor(3s);
+  Isolate(1);
+  RunFor(1s);
+  cluster.GetNetwork().Heal();
+  ASSERT_NO_FATAL_FAILURE(RollBackWithoutLeader({1}));
+  cluster.GetNetwork().Heal();
+  ExpectTermSkip();
 }
 
 TEST_F(UnwitnessedRollbackTest, WitnessRefusesASnapshot) {
@@ -394,6 +449,22 @@ class FiveVoterRollbackTest : public UnwitnessedRollbackTest {
 TEST_F(FiveVoterRollbackTest, WitnessDoesNotReplaceTheHistoryOfAPausedLeader) {
   ASSERT_NO_FATAL_FAILURE(ForkHistoryWithPausedLeader());
   ExpectWitnessToKeepItsLog();
+}
+
+// Nodes 2 and 4 have left recovery when they reach the leader.
+TEST_F(FiveVoterRollbackTest, PartitionedLeaderSkipsTheTermOfTheWitness) {
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 2, 3, 4, 5}));
+  cluster.FindGroup(1, kGroup)->TransferLeadership(3);
+  RunFor(3s);
+  cluster.GetMachine(4).Kill();
+  Isolate(5);
+  RunFor(1s);
+  cluster.GetNetwork().Heal();
+  ASSERT_NO_FATAL_FAILURE(RollBackWithoutLeader({1, 5}));
+  StartNode(4);
+  RunFor(170ms);
+  cluster.GetNetwork().Heal();
+  ExpectTermSkip();
 }
 
 TEST_F(FiveVoterRollbackTest, WitnessRefusesAppendsWhileTheOldDiskIsDown) {
