@@ -27,5 +27,3 @@ two samples (`OneSlowRenameDoesNotLengthenTheHoldOfAMigration`).
 **Tests.** `MigrationEndsWithSlowDisks`, `MigrationEndsWithSlowDisksAndIncomingRenames` and `HotSplitEndsWithSlowDisks`.
 
 **Cost.** A hold that used to be aborted can exceed 250 ms. Its writes get a retryable refusal after 450 ms, as P4 permits.
-
-**Open lead.** With syncs of 1.2 s, a commit outlasts the 300 ms timeout of `HintUpdater`. In the simulator it then logs its update three times a second on the parent's shard.

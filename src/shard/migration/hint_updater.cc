@@ -7,7 +7,9 @@
 namespace ridgeway {
 namespace {
 
-constexpr Duration kCallTimeout = 300ms;
+constexpr Duration kLocateTimeout = 300ms;
+constexpr Duration kUpdateTimeout = 10s;       // Outlasts a commit on a slow disk.
+constexpr Duration kMaxStartInterval = 300ms;  // A slow record delays the next for this long.
 
 // Until the destination has activated the partition, it would report it as gone.
 bool HasOpenMigration(const ShardState& state, EntryId directory_id) {
@@ -27,7 +29,8 @@ bool HintUpdater::HasWork() const {
 std::optional<pb::Route> HintUpdater::SelectForwarding() const {
   RouteList candidates;
   for (const auto& [directory_id, forwarding] : context_.state.name_space.forwardings()) {
-    if (directory_id != kRootId && !HasOpenMigration(context_.state, directory_id)) {
+    if (directory_id != kRootId && !active_directory_ids_.contains(directory_id) &&
+        !HasOpenMigration(context_.state, directory_id)) {
       AppendDirectoryRoutes(directory_id, forwarding, candidates);
     }
   }
@@ -36,28 +39,27 @@ std::optional<pb::Route> HintUpdater::SelectForwarding() const {
 }
 
 void HintUpdater::Advance() {
-  const std::optional<pb::Route> forwarding = is_running_ ? std::nullopt : SelectForwarding();
+  if (context_.loop.Now() < next_start_time_) return;
+  const std::optional<pb::Route> forwarding = SelectForwarding();
   if (!forwarding) return;
-  is_running_ = true;
+  active_directory_ids_.insert(forwarding->directory_id());
+  next_start_time_ = context_.loop.Now() + kMaxStartInterval;
   pb::ShardRequest request;
   *request.mutable_locate() = *forwarding;
-  caller_.Call(forwarding->shard(), request, kCallTimeout,
+  caller_.Call(forwarding->shard(), request, kLocateTimeout,
                [this, route = *forwarding](const auto& reply) { OnLocated(route, reply); });
 }
 
 void HintUpdater::OnLocated(const pb::Route& forwarding, const pb::ShardReply& reply) {
-  if (reply.outcome() != pb::ShardReply::OK) {
-    is_running_ = false;
-    return;
-  }
+  if (reply.outcome() != pb::ShardReply::OK) return FinishAttempt(forwarding);
   // The directory was removed or merged, or the target has updated the hints for a later move.
   if (reply.routes().empty()) return Drop(forwarding);
   pb::ShardRequest request;
   *request.mutable_command()->mutable_update_hints()->mutable_routes() = reply.routes();
-  caller_.CallOwner(reply.routes(0).prefix(), std::move(request), kCallTimeout,
+  caller_.CallOwner(reply.routes(0).prefix(), std::move(request), kUpdateTimeout,
                     [this, forwarding](ShardId, const pb::ShardReply& update) {
                       if (update.outcome() == pb::ShardReply::OK) return Drop(forwarding);
-                      is_running_ = false;
+                      FinishAttempt(forwarding);
                     });
 }
 
@@ -65,10 +67,15 @@ void HintUpdater::Drop(const pb::Route& forwarding) {
   RIDGEWAY_COVER("shard.forwarding_dropped");
   pb::ShardCommand command;
   *command.mutable_drop_forwarding() = forwarding;
-  commands_.Run(command, [this](const pb::ShardReply&) {
-    is_running_ = false;
+  commands_.Run(command, [this, forwarding](const pb::ShardReply&) {
+    FinishAttempt(forwarding);
     Advance();
   });
+}
+
+void HintUpdater::FinishAttempt(const pb::Route& forwarding) {
+  active_directory_ids_.erase(forwarding.directory_id());
+  next_start_time_ = {};
 }
 
 pb::ShardReply AnswerLocate(const Namespace& name_space, const pb::Route& forwarding) {

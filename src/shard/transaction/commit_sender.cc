@@ -3,7 +3,8 @@
 namespace ridgeway {
 namespace {
 
-constexpr Duration kResolveTimeout = 1s;
+// Outlasts a commit on a slow disk. GroupCaller repeats a lost request much earlier.
+constexpr Duration kResolveTimeout = 10s;
 constexpr Duration kMaxQueueTime = 1ms;
 
 // Bounds the time in which a participant applies one entry.

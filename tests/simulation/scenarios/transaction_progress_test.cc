@@ -231,6 +231,24 @@ TEST_F(TransactionProgressTest, MigrationEndsWithSlowDisks) {
   SetDiskLatency(1ms);
 }
 
+TEST_F(TransactionProgressTest, ForwardingRecordIsDroppedWithSlowDisks) {
+  SetDiskLatency(1200ms);
+  ASSERT_EQ(test_.Wait(test_.StartMigrate("/project/b", 4)), kOk);
+  test_.simulator().RunFor(30s);
+  test_.WaitUntilQuiescent();
+  SetDiskLatency(1ms);
+}
+
+TEST_F(TransactionProgressTest, RenameIsResolvedWithSlowDisks) {
+  test_.Create("/project/a/file");
+  SetDiskLatency(1200ms);
+  test_.ReplaceClient(60s);
+  ASSERT_EQ(test_.Wait(test_.StartRename("/project/a/file", "/project/b/file")), kOk);
+  test_.simulator().RunFor(30s);
+  test_.WaitUntilQuiescent();
+  SetDiskLatency(1ms);
+}
+
 TEST_F(TransactionProgressTest, MigrationEndsWithSlowDisksAndIncomingRenames) {
   SetDiskLatency(300ms);
   bool is_stopped = false;
