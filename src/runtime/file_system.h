@@ -22,6 +22,11 @@ struct FileIdentity {
   bool operator==(const FileIdentity&) const = default;
 };
 
+struct FileTimes {
+  int64_t birth_time_ns = 0;  // 0 if the file system reports none.
+  int64_t modification_time_ns = 0;
+};
+
 class File {
  public:
   virtual ~File() = default;
@@ -44,7 +49,8 @@ class File {
   // May change the identity, once, so that it changes again if a copy is written over this file.
   virtual void MarkAsOriginal() {}
 
-  // True if chown and chmod also remove the mark. MarkAsOriginal then always sets the same one.
+  // True if chown and chmod also remove the mark. MarkAsOriginal then has no effect: each write
+  // sets the mark, which adds 0 to the birth time.
   virtual bool IsMarkedByChangeTime() { return false; }
 
   // Differs from that of an earlier file with the same inode number. Empty if it is unavailable.
@@ -57,6 +63,7 @@ class File {
   virtual Status Truncate(uint64_t size_bytes) = 0;
   virtual Result<uint64_t> GetSize() = 0;
   virtual Result<FileIdentity> GetIdentity() = 0;
+  virtual Result<FileTimes> GetTimes() = 0;
 };
 
 // One flat directory: a node's data directory. Creation, renaming and removal are durable only

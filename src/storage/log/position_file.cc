@@ -35,12 +35,6 @@ std::optional<NameFields> ParseName(const std::string& name) {
   return name == FormatName(fields) ? std::optional(fields) : std::nullopt;
 }
 
-// Without one, the identity of a file may change although the file is the original.
-bool HasPersistentHandle(FileSystem& file_system, const std::string& name) {
-  const auto file = file_system.Open(name, FileSystem::OpenMode::kExisting);
-  return file.ok() && !(*file)->GetPersistentHandle().empty();
-}
-
 }  // namespace
 
 Result<PositionFile::Evidence> PositionFile::CheckLog(uint64_t position) {
@@ -51,14 +45,12 @@ Result<PositionFile::Evidence> PositionFile::CheckLog(uint64_t position) {
     const std::optional<NameFields> fields = ParseName(name);
     if (!fields) continue;
     previous_names_.push_back(name);
+    if (name == FormatName({})) continue;  // A crash has interrupted Create.
     is_copy |= fields->position > position;
-    const Result<uint64_t> hash = HashIdentity(name, FileSystem::OpenMode::kExisting);
-    if (!hash.ok()) continue;
-    if (*hash == fields->identity_hash) {
-      evidence = Evidence::kOriginal;
-    } else {
-      is_copy |= HasPersistentHandle(file_system_, name);
-    }
+    const Result<Identity> identity = ReadIdentity(name, FileSystem::OpenMode::kExisting);
+    if (!identity.ok()) continue;
+    is_copy |= identity->hash != fields->identity_hash;
+    if (!identity->is_restorable) evidence = Evidence::kOriginal;
   }
   if (is_copy) return Evidence::kCopy;
   return previous_names_.size() == 1 ? evidence : Evidence::kNone;
@@ -68,11 +60,11 @@ void PositionFile::Create(uint64_t position) {
   for (const std::string& name : std::exchange(previous_names_, {})) {
     if (!file_system_.Remove(name).ok()) return;
   }
-  const Result<uint64_t> hash =
-      HashIdentity(FormatName({}), FileSystem::OpenMode::kCreateOrTruncate);
-  if (!hash.ok()) return;
+  const Result<Identity> identity =
+      ReadIdentity(FormatName({}), FileSystem::OpenMode::kCreateOrTruncate);
+  if (!identity.ok()) return;
   name_ = FormatName({});
-  identity_hash_ = *hash;
+  identity_hash_ = identity->hash;
   std::ignore = RecordPosition(position, /*syncs_directory=*/true);
 }
 
@@ -87,14 +79,19 @@ Status PositionFile::RecordPosition(uint64_t position, bool syncs_directory) {
   return syncs_directory || !Exists() ? file_system_.SyncDirectory() : Status();
 }
 
-Result<uint64_t> PositionFile::HashIdentity(const std::string& name, FileSystem::OpenMode mode) {
+Result<PositionFile::Identity> PositionFile::ReadIdentity(const std::string& name,
+                                                          FileSystem::OpenMode mode) {
   RIDGEWAY_ASSIGN_OR_RETURN(file, file_system_.Open(name, mode));
-  file->MarkAsOriginal();  // Takes the change time out of the identity.
   RIDGEWAY_ASSIGN_OR_RETURN(identity, file->GetIdentity());
+  RIDGEWAY_ASSIGN_OR_RETURN(times, file->GetTimes());
+  if (times.birth_time_ns != 0) {
+    return Identity{XXH64(&identity.inode, sizeof(identity.inode), times.birth_time_ns)};
+  }
   // A restore that deletes the file may get its inode number again.
-  const std::string handle = identity.birth_time_ns == 0 ? file->GetPersistentHandle() : "";
-  if (!handle.empty()) return XXH64(handle.data(), handle.size(), identity.inode);
-  return XXH64(&identity.inode, sizeof(identity.inode), identity.birth_time_ns);
+  const std::string handle = file->GetPersistentHandle();
+  if (!handle.empty()) return Identity{XXH64(handle.data(), handle.size(), identity.inode)};
+  // A restore that sets this time back also removes the mark of the segment.
+  return Identity{static_cast<uint64_t>(times.modification_time_ns), /*is_restorable=*/true};
 }
 
 }  // namespace ridgeway::wal

@@ -30,7 +30,12 @@ class PositionFile {
   Status RecordPosition(uint64_t position, bool syncs_directory);
 
  private:
-  Result<uint64_t> HashIdentity(const std::string& name, FileSystem::OpenMode mode);
+  struct Identity {
+    uint64_t hash = 0;
+    bool is_restorable = false;  // A copy can have the same hash, so only a mismatch is evidence.
+  };
+
+  Result<Identity> ReadIdentity(const std::string& name, FileSystem::OpenMode mode);
 
   FileSystem& file_system_;
   std::vector<std::string> previous_names_;

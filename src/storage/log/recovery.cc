@@ -126,7 +126,12 @@ class Recovery {
     if (!segments_.back().file->IsMarkedByChangeTime()) return {};
     state_.position_file = std::make_unique<PositionFile>(file_system_);
     RIDGEWAY_ASSIGN_OR_RETURN(evidence, state_.position_file->CheckLog(state_.position));
-    if (evidence == PositionFile::Evidence::kNone) return {};
+    if (evidence == PositionFile::Evidence::kNone) {
+      // The next write marks the segment. After a crash, this position still shows the copy.
+      if (!recovered_.has_same_files && !recovered_.is_new)
+        state_.position_file->Create(UINT64_MAX);
+      return {};
+    }
     recovered_.has_same_files = false;
     if (evidence == PositionFile::Evidence::kCopy || recovered_.is_new) return {};
     // The newest segment may lack a complete batch, and so a checkpoint.

@@ -18,6 +18,12 @@ Result<Segment> OpenSegment(FileSystem& file_system, BatchLocation location,
 }
 
 Status MarkSegmentAsOriginal(Segment& segment) {
+  if (segment.file->IsMarkedByChangeTime()) {
+    // The write that stores this identity in the segment also sets the mark.
+    RIDGEWAY_ASSIGN_OR_RETURN(times, segment.file->GetTimes());
+    segment.identity.birth_time_ns = times.birth_time_ns;
+    return {};
+  }
   segment.file->MarkAsOriginal();
   RIDGEWAY_ASSIGN_OR_RETURN(identity, segment.file->GetIdentity());
   segment.identity = identity;

@@ -44,6 +44,7 @@ class Disk::OpenFile final : public File {
     RIDGEWAY_RETURN_IF_ERROR(CheckSpace(offset + data.size()));
     disk_.CountMutation();
     GetInode().Write(offset, data);
+    disk_.unmarked_inodes_.erase(inode_number_);
     return {};
   }
 
@@ -77,6 +78,12 @@ class Disk::OpenFile final : public File {
     return disk_.conditions_.has_birth_times ? FileIdentity{inode_number_, 1 + mark}
                                              : FileIdentity{1, mark};
   }
+  Result<FileTimes> GetTimes() override {
+    const auto time = disk_.modification_times_.find(inode_number_);
+    return FileTimes{disk_.conditions_.has_birth_times ? 1 : 0,
+                     time == disk_.modification_times_.end() ? static_cast<int64_t>(inode_number_)
+                                                             : time->second};
+  }
   std::string GetPersistentHandle() override {
     return disk_.conditions_.has_persistent_handles ? std::to_string(inode_number_) : "";
   }
@@ -86,7 +93,6 @@ class Disk::OpenFile final : public File {
       disk_.in_place_inodes_.insert(inode_number_);
     }
   }
-  void MarkAsOriginal() override { disk_.unmarked_inodes_.erase(inode_number_); }
   bool IsMarkedByChangeTime() override { return disk_.conditions_.marks_by_change_time; }
   uint64_t GetInodeNumber() const { return inode_number_; }
 
@@ -160,6 +166,12 @@ void Disk::UpdateChangeTimes() {
   for (const auto& [name, inode_number] : image_.directory) unmarked_inodes_.insert(inode_number);
 }
 
+void Disk::SetModificationTime(const std::string& name, int64_t time_ns) {
+  const uint64_t inode_number = image_.directory.at(name);
+  modification_times_[inode_number] = time_ns;
+  if (conditions_.marks_by_change_time) unmarked_inodes_.insert(inode_number);
+}
+
 // Like the kernel, it has its own reference to the file.
 bool Disk::StartDurableWrite(File& file, uint64_t offset, std::string_view data,
                              WriteCallback done) {
@@ -194,7 +206,10 @@ void Disk::SetCrashPoint(uint64_t mutation_count) {
 }
 
 void Disk::CrashProcess() {
-  if (crash_image_) image_ = std::move(*crash_image_);
+  if (crash_image_) {
+    image_ = std::move(*crash_image_);
+    unmarked_inodes_ = crash_unmarked_inodes_;
+  }
   crash_image_.reset();
   mutations_until_crash_.reset();
 }
@@ -249,6 +264,7 @@ void Disk::CountMutation() {
   if (!mutations_until_crash_ || crash_image_) return;
   if (*mutations_until_crash_ == 0) {
     crash_image_ = image_;
+    crash_unmarked_inodes_ = unmarked_inodes_;
   } else {
     --*mutations_until_crash_;
   }

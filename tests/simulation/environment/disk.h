@@ -81,6 +81,9 @@ class Disk final : public FileSystem {
   // As chown does to all files.
   void UpdateChangeTimes();
 
+  // Until this call, the file `name` reports a constant time that no other file has.
+  void SetModificationTime(const std::string& name, int64_t time_ns);
+
   // Requires that `offset` is inside the file `name`.
   void FlipBit(const std::string& name, uint64_t offset);
 
@@ -100,10 +103,12 @@ class Disk final : public FileSystem {
   DiskConditions conditions_;
   DiskImage image_;
   std::map<uint64_t, int> open_counts_;  // By inode number.
+  std::map<uint64_t, int64_t> modification_times_;
   std::set<uint64_t> unmarked_inodes_;
   std::set<uint64_t> in_place_inodes_;  // See File::DisableCopyOnWrite.
   std::optional<uint64_t> mutations_until_crash_;
   std::optional<DiskImage> crash_image_;
+  std::set<uint64_t> crash_unmarked_inodes_;  // At the time of `crash_image_`.
 };
 
 }  // namespace ridgeway::simulation

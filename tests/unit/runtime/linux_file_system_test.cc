@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <thread>
@@ -75,6 +76,23 @@ TEST(OriginalMarkTest, OnTmpfsOnlyATruncationChangesTheMark) {
   EXPECT_EQ(ReadOriginalMark(file.get()), mark);
   ASSERT_EQ(ftruncate(file.get(), 0), 0);
   EXPECT_NE(ReadOriginalMark(file.get()), mark);
+}
+
+TEST(OriginalMarkTest, ChangeTimeMarkSurvivesADelayedWriteBackButNotARestore) {
+  int descriptors[2] = {};  // A pipe has times, and lists no extents.
+  ASSERT_EQ(pipe(descriptors), 0);
+  const Descriptor reader(descriptors[0]);
+  const Descriptor writer(descriptors[1]);
+  const auto read_mark_with_age = [&](std::chrono::nanoseconds age) {
+    const auto time = std::chrono::system_clock::now().time_since_epoch() - age;
+    const timespec times[2] = {{0, UTIME_OMIT}, {time / 1s, time % 1s / 1ns}};
+    EXPECT_EQ(futimens(writer.get(), times), 0);
+    return ReadOriginalMark(writer.get());
+  };
+  // A preemption can only add to the age, so the minimum of three samples counts.
+  EXPECT_EQ(
+      std::min({read_mark_with_age(20ms), read_mark_with_age(20ms), read_mark_with_age(20ms)}), 0);
+  EXPECT_NE(read_mark_with_age(200ms), 0);
 }
 
 TEST_F(LinuxFileSystemTest, DirectIoAcceptsAnyOffsetAndSize) {

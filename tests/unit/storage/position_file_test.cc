@@ -45,9 +45,13 @@ class PositionFileTest : public testing::Test, public LogHarness {
     ASSERT_TRUE(recovered.has_same_files);
   }
 
-  // Like `rsync --recursive --inplace --delete`.
-  void RestoreInPlaceAfterCommit() {
+  // Like `rsync --recursive --inplace --delete`, optionally with `--times`.
+  void RestoreInPlaceAfterCommit(bool sets_times = false) {
     const Contents backup = CopyFiles();
+    std::map<std::string, FileTimes> times;
+    for (const auto& [name, bytes] : backup) {
+      times[name] = *(*disk.Open(name, FileSystem::OpenMode::kExisting))->GetTimes();
+    }
     CommitEntries(1, 4, 4);
     machine.Kill();
     for (const auto& [name, bytes] : CopyFiles()) {
@@ -56,6 +60,7 @@ class PositionFileTest : public testing::Test, public LogHarness {
     for (const auto& [name, bytes] : backup) {
       ASSERT_TRUE(
           (*disk.Open(name, FileSystem::OpenMode::kCreateOrTruncate))->Write(0, bytes).ok());
+      if (sets_times) disk.SetModificationTime(name, times[name].modification_time_ns);
     }
   }
 };
@@ -89,13 +94,18 @@ TEST_F(PositionFileTest, RestoreThatReusesTheInodeNumberIsACopy) {
   EXPECT_FALSE(recovered.has_same_files);
 }
 
-// A known issue: without birth times and handles, no attribute tells this from chown.
-TEST_F(PositionFileTest, KnownIssueRestoreWithoutHandlesPassesForTheOriginal) {
+TEST_F(PositionFileTest, RestoreWithoutHandlesIsACopy) {
+  RestartWithoutBirthTimes(/*has_handles=*/false);
+  RestoreInPlaceAfterCommit(/*sets_times=*/true);
+  ASSERT_TRUE(Restart().ok());
+  EXPECT_FALSE(recovered.has_same_files);
+}
+
+TEST_F(PositionFileTest, RestoreWithoutHandlesThatSetsNoTimesIsACopy) {
   RestartWithoutBirthTimes(/*has_handles=*/false);
   RestoreInPlaceAfterCommit();
-  disk.UpdateChangeTimes();
   ASSERT_TRUE(Restart().ok());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(recovered.has_same_files), "has_same_files");
+  EXPECT_FALSE(recovered.has_same_files);
 }
 
 TEST_F(PositionFileTest, RestoreThatSetsNoTimesIsACopy) {
@@ -112,6 +122,15 @@ TEST_F(PositionFileTest, ChownWithoutBirthTimesIsNoCopy) {
   EXPECT_TRUE(recovered.has_same_files);
 }
 
+// A known issue: without birth times and handles, no attribute tells chown from a restore.
+TEST_F(PositionFileTest, KnownIssueChownWithoutHandlesCountsAsACopy) {
+  RestartWithoutBirthTimes(/*has_handles=*/false);
+  machine.Kill();
+  disk.UpdateChangeTimes();
+  ASSERT_TRUE(Restart().ok());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(recovered.has_same_files), "has_same_files");
+}
+
 TEST_F(PositionFileTest, RestoreThatDeletesNewerFilesIsACopy) {
   const Contents backup = CopyFiles();
   CommitEntries(1, 4, 4);
@@ -123,6 +142,31 @@ TEST_F(PositionFileTest, RestoreThatDeletesNewerFilesIsACopy) {
   ASSERT_TRUE(Restart().ok());
   EXPECT_FALSE(recovered.has_same_files);
 }
+
+// The parameter is the number of disk mutations before the crash.
+class InterruptedStartTest : public PositionFileTest, public testing::WithParamInterface<int> {
+ protected:
+  void CrashDuringStartAndRestart() {
+    disk.SetCrashPoint(GetParam());
+    ASSERT_TRUE(Restart().ok());
+    ASSERT_TRUE(Restart().ok());
+  }
+};
+
+TEST_P(InterruptedStartTest, OriginalStaysTheOriginal) {
+  machine.Kill();
+  CrashDuringStartAndRestart();
+  EXPECT_TRUE(recovered.has_same_files);
+}
+
+TEST_P(InterruptedStartTest, CopyWithoutHandlesStaysACopy) {
+  RestartWithoutBirthTimes(/*has_handles=*/false);
+  RestoreInPlaceAfterCommit(/*sets_times=*/true);
+  CrashDuringStartAndRestart();
+  EXPECT_FALSE(recovered.has_same_files);
+}
+
+INSTANTIATE_TEST_SUITE_P(CrashPoints, InterruptedStartTest, testing::Range(0, 16));
 
 }  // namespace
 }  // namespace ridgeway

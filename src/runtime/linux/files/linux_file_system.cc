@@ -149,8 +149,11 @@ class LinuxFile final : public File {
   void MarkAsOriginal() override { SetOriginalMark(descriptor_.get()); }
   bool IsMarkedByChangeTime() override { return UsesChangeTimeAsMark(descriptor_.get()); }
 
+  // Where the file system lacks fallocate, the C library accesses every block of the given range.
   Status Allocate(uint64_t size_bytes) override {
-    errno = posix_fallocate(descriptor_.get(), 0, size_bytes);
+    RIDGEWAY_ASSIGN_OR_RETURN(old_size_bytes, GetSize());
+    if (size_bytes <= old_size_bytes) return {};
+    errno = posix_fallocate(descriptor_.get(), old_size_bytes, size_bytes - old_size_bytes);
     return CheckResult(errno, "allocate");
   }
 
@@ -170,16 +173,24 @@ class LinuxFile final : public File {
   }
 
   Result<FileIdentity> GetIdentity() override {
+    struct stat attributes {};
+    RIDGEWAY_RETURN_IF_ERROR(CheckResult(fstat(descriptor_.get(), &attributes), "stat"));
+    RIDGEWAY_ASSIGN_OR_RETURN(times, GetTimes());
+    return FileIdentity{attributes.st_ino,
+                        times.birth_time_ns + ReadOriginalMark(descriptor_.get())};
+  }
+
+  Result<FileTimes> GetTimes() override {
     struct statx attributes {};
     RIDGEWAY_RETURN_IF_ERROR(CheckResult(
-        statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &attributes), "stat"));
-    FileIdentity identity{.inode = attributes.stx_ino};
-    if ((attributes.stx_mask & STATX_BTIME) != 0) {
-      identity.birth_time_ns =
-          attributes.stx_btime.tv_sec * 1'000'000'000 + attributes.stx_btime.tv_nsec;
-    }
-    identity.birth_time_ns += ReadOriginalMark(descriptor_.get());
-    return identity;
+        statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_MTIME | STATX_BTIME, &attributes),
+        "stat"));
+    const auto get_nanoseconds = [](const statx_timestamp& time) -> int64_t {
+      return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+    };
+    const bool has_birth_time = (attributes.stx_mask & STATX_BTIME) != 0;
+    return FileTimes{has_birth_time ? get_nanoseconds(attributes.stx_btime) : 0,
+                     get_nanoseconds(attributes.stx_mtime)};
   }
 
  private:

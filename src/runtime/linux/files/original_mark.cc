@@ -22,6 +22,8 @@ namespace {
 constexpr int64_t kMinMarkOffset = int64_t{1} << 39;  // No marked file grows to this size.
 constexpr int64_t kMarkAlignment = 64 << 10;
 constexpr int64_t kMarkOffsetCount = 1 << 20;
+// FUSE with a write-back cache sets the modification time of a write only during the next sync.
+constexpr std::chrono::milliseconds kMaxWriteBackDelay{100};
 
 // tmpfs lists no extents, but the mark is all that a file there has beyond its size. Unlike other
 // file systems, it applies RLIMIT_FSIZE to the mark.
@@ -54,15 +56,10 @@ std::optional<int64_t> FindMarkOffset(int descriptor) {
 }  // namespace
 
 void SetOriginalMark(int descriptor) {
-  const std::optional<int64_t> mark_offset = FindMarkOffset(descriptor);
-  if (mark_offset.value_or(0) != 0) return;
-  if (mark_offset) {
-    const int64_t ticks = std::chrono::steady_clock::now().time_since_epoch().count();
-    const int64_t offset = kMinMarkOffset + ticks % kMarkOffsetCount * kMarkAlignment;
-    RetryOnInterrupt([&] { return fallocate(descriptor, FALLOC_FL_KEEP_SIZE, offset, 1); });
-  } else {
-    futimens(descriptor, nullptr);
-  }
+  if (FindMarkOffset(descriptor) != 0) return;
+  const int64_t ticks = std::chrono::steady_clock::now().time_since_epoch().count();
+  const int64_t offset = kMinMarkOffset + ticks % kMarkOffsetCount * kMarkAlignment;
+  RetryOnInterrupt([&] { return fallocate(descriptor, FALLOC_FL_KEEP_SIZE, offset, 1); });
   RetryOnInterrupt([&] { return fsync(descriptor); });
 }
 
@@ -70,9 +67,11 @@ int64_t ReadOriginalMark(int descriptor) {
   if (const std::optional<int64_t> offset = FindMarkOffset(descriptor)) return *offset;
   // A write sets both times, and a restore then sets the modification time back.
   struct stat attributes {};
-  return fstat(descriptor, &attributes) != 0 ||
-         attributes.st_ctim.tv_sec != attributes.st_mtim.tv_sec ||
-         attributes.st_ctim.tv_nsec != attributes.st_mtim.tv_nsec;
+  if (fstat(descriptor, &attributes) != 0) return 1;
+  const auto delay =
+      std::chrono::seconds(attributes.st_ctim.tv_sec - attributes.st_mtim.tv_sec) +
+      std::chrono::nanoseconds(attributes.st_ctim.tv_nsec - attributes.st_mtim.tv_nsec);
+  return std::chrono::abs(delay) > kMaxWriteBackDelay;
 }
 
 bool UsesChangeTimeAsMark(int descriptor) { return !FindMarkOffset(descriptor).has_value(); }

@@ -9,6 +9,7 @@
 namespace ridgeway {
 
 // Durably marks the open file `descriptor`, unless it has a mark. A full disk leaves it unmarked.
+// Has no effect if UsesChangeTimeAsMark: on FUSE, only a write makes both times equal.
 void SetOriginalMark(int descriptor);
 
 // Returns a value that is constant from SetOriginalMark until the file is truncated or overwritten
