@@ -1,10 +1,33 @@
-# A moved node and its original both vote
+# A moved node and its original both voted
 
-**Found by** the history tester, a model. **Open:** no fix has been tried, for lack of time.
+**Found by** the history tester, a model.
 
-**Symptom.** A node moves to a new address with a copy of its disk, and the original starts again. Both vote under one id, and `status` is settled. A
+**Symptom.** A node moved to a new address with a copy of its disk, and the original started again. Both voted under one id, and `status` was settled. A
 partition then gave two majorities in 2 of 2 runs: both acknowledged a create of one name, and an acknowledged create vanished.
 
-**Probable cause.** The exchange of evidence treats a concurrent boot as a rollback, from which the node recovers. Nothing stops either process.
+**Cause.** Each process took the other's boot for a rollback, recovered from it, and voted again. The recovery assumed that the forgotten boot had ended.
 
-**Test.** `tests/cluster/test_known_issues_duplicate_node.py`, an expected failure, shows that both processes go on running.
+**Fix.** Nobody can tell a dead process from a silent one, so the recovery now fences instead of assuming.
+
+- A process that starts from a copy, or learns of a boot that its disk lacks, supersedes that boot. A voter answers its recovery query only once that
+  and the new boot are durable, and the recovery needs the answers of half of the voters.
+- Every Raft packet carries the superseded boots until the peer has acknowledged them. A quorum with the old process thus has a member that tells its counter to drop it.
+- A process that finds its own boot in that set exits. The other process ran after its start, so it is no honest restart, whatever the clocks say.
+
+That alone lets the newest process win, and a supervisor would restart the two in turn for ever. So a peer's address is pinned while it sends. The refused
+process checks the refuser's evidence without superseding anything, and exits with status 2 if the other one echoes its random token.
+
+**Rejected.** Ordering boots by their first packet or by wall time: a delayed packet or a clock that was set back would fence an honest restart. Fencing only at the
+witnesses: with five voters, a leader that missed the replacement counts the old process together with a witness. Discarding the loser's files: they may have the newer log.
+
+**Failed attempt.** The probe first went directly to the other process. Without a link between the two, both kept running, and the map's address alternated.
+
+**What stays undecidable.** A process that reaches no node that has seen the other one gets the messages of an honest restart during an outage, which must resume
+(bug-unwitnessed-rollback.md). That needs a block-level clone, five voters of which one missed the move, or a group with one voter. A process that stays cut off while 256 further
+boots are superseded is accepted again. Two clones of a running virtual machine share their boot, and only their addresses can separate them.
+
+**Tests.** `DuplicateNodeTest` counts the sides of a partition that acknowledge one create. `tests/cluster/test_duplicate_node.py` shows the lost file.
+`VoteFloorFromTheLeaderDoesNotHideAVoterFromItsRecovery` now has four voters, since with three the leader alone no longer ends a recovery.
+
+**Cost.** A recovery from a copy takes up to three more ticks, and with three voters needs a direct link to both others. A node that moves within a second of a power
+loss waits for the rest of that second. Two Raft messages, three node messages, and format 3 of the node metadata.

@@ -157,6 +157,7 @@ void ClusterMember::Stop(Task done) {
 
 void ClusterMember::HandlePeerDisconnected(const Address& peer) {
   for (const NodeId node : messenger_.FindNodesAt(peer)) {
+    messenger_.UnpinAddress(node);
     replicas_.host().HandlePeerDisconnected(node);
     caller_.HandlePeerDisconnected(node);
     report_relay_.HandlePeerDisconnected(node);
@@ -245,6 +246,12 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
     clock_.HandleAnswer(sender, message.clock_answer());
   } else if (message.has_revocation_notice()) {
     ExitAsRevoked();
+  } else if (message.has_address_conflict()) {
+    duplicate_detector_.HandleConflict(sender, message.address_conflict());
+  } else if (message.has_duplicate_probe()) {
+    duplicate_detector_.HandleProbe(sender, message.duplicate_probe());
+  } else if (message.has_duplicate_probe_reply()) {
+    duplicate_detector_.HandleProbeReply(sender, message);
   } else if (message.has_relayed()) {
     HandleRelayedMessage(message.relayed());
   }

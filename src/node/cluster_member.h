@@ -8,6 +8,7 @@
 #include "node/control/cluster_snapshot.h"
 #include "node/control/control_service.h"
 #include "node/control/route_service.h"
+#include "node/duplicate_detector.h"
 #include "node/local_replicas.h"
 #include "node/read_relay/hot_reads.h"
 #include "node/reporting/load_monitor.h"
@@ -56,6 +57,10 @@ class ClusterMember final : private PeerMessenger::Handler {
  private:
   void OnMessage(PeerChannel channel, NodeId sender, const Address& sender_address,
                  std::string_view body) override;
+  void OnAddressConflict(NodeId peer, const Address& refused_address, const Address& pinned_address,
+                         std::string_view node_message) override {
+    duplicate_detector_.HandleRefusedMessage(peer, refused_address, pinned_address, node_message);
+  }
   void HandleNodeMessage(NodeId sender, const pb::NodeMessage& message);
   void HandleRelayedMessage(const pb::RelayedMessage& message);
   void RequestLeaderTransfer(GroupId group, NodeId leader, NodeId target, bool is_direct);
@@ -92,6 +97,8 @@ class ClusterMember final : private PeerMessenger::Handler {
   PartitionExecutor executor_;
   const ControllerContext controller_context_;
   LocalReplicas replicas_;
+  DuplicateDetector duplicate_detector_{runtime_.loop, options_, messenger_, replicas_,
+                                        admin_events_};
   CallServer call_server_;
   LoadMonitor monitor_;
   ReportRelay report_relay_;

@@ -40,6 +40,12 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   }
   void HandleMessage(NodeId sender, std::string_view message) override;
   void HandlePeerDisconnected(NodeId peer) override;
+  std::string EncodeDiskEvidence(NodeId peer) const override {
+    return rollback_detector.EncodeEvidence(peer, {});
+  }
+  void CheckDiskEvidence(NodeId witness, std::string_view evidence) override {
+    if (!has_failed_) evidence_exchange_.CheckEvidence(witness, evidence);
+  }
   void QueryMembership(GroupId id, NodeId peer) override {
     if (peer == node) return;
     outbox.Add(peer, {.type = MessageType::kMembershipQuery, .group = id});
@@ -123,8 +129,9 @@ void HostImpl::HandleMessage(NodeId sender, std::string_view message) {
   ByteReader reader(message);
   if (reader.ReadFixed<uint8_t>() != kPacketVersion) reader.Fail();
   const DiskVersion disk_version = ReadDiskVersion(reader);
-  if (reader.ok()) evidence_exchange_.HandleDiskVersion(sender, disk_version);
-  while (!reader.empty()) {
+  const bool is_accepted =
+      reader.ok() && evidence_exchange_.HandleDiskVersion(sender, disk_version);
+  while (is_accepted && !has_failed_ && !reader.empty()) {
     Message decoded = ReadMessage(reader);
     if (!reader.ok()) break;
     if (decoded.type == MessageType::kMemoryReport) {

@@ -47,7 +47,8 @@ class Host {
     // The result of Group::GetLeader or Group::GetMembership has changed.
     virtual void OnGroupChanged(GroupId id) = 0;
 
-    // A write or a sync failed, so the process must exit without serving anything further.
+    // A write or a sync failed, or another process has superseded this one. The process must exit
+    // without serving anything further.
     virtual void OnFatalError(const Status& error) = 0;
   };
 
@@ -91,6 +92,11 @@ class Host {
 
   // The connection to `peer` was reset or refused. Its followers campaign at once.
   virtual void HandlePeerDisconnected(NodeId peer) = 0;
+
+  // For a process of `peer` whose messages this node refuses. That process passes the result to
+  // CheckDiskEvidence, and so stops trusting an old disk, without superseding the other process.
+  virtual std::string EncodeDiskEvidence(NodeId peer) const = 0;
+  virtual void CheckDiskEvidence(NodeId witness, std::string_view evidence) = 0;
 
   // Asks `peer` whether the local replica is still a member; if not, OnReplicaRemoved follows. A
   // replica asks the members that it knows by itself. This is for one that has outlived them all.

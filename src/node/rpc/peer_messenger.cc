@@ -11,6 +11,9 @@ namespace {
 // Larger node messages are maps, and must not delay heartbeats.
 constexpr size_t kMaxUrgentNodeMessageBytes = 64 << 10;
 
+// The members of a group exchange at least five packets in this time.
+constexpr Duration kAddressPinDuration = 1s;
+
 PeerPriority ChoosePriority(const std::string& body) {
   return body.size() > kMaxUrgentNodeMessageBytes ? PeerPriority::kBulk : PeerPriority::kUrgent;
 }
@@ -91,6 +94,14 @@ void PeerMessenger::Receive(const Address& sender_address, std::string_view mess
     return Transmit(sender_address, envelope->sender, PeerPriority::kUrgent, PeerChannel::kNode, {},
                     notice.SerializeAsString());
   }
+  const TimePoint now = loop_.Now();
+  if (sender_address != sender.pin.address && now < sender.pin.expiry_time) {
+    ++dropped_message_count_;
+    return handler_.OnAddressConflict(
+        envelope->sender, sender_address, sender.pin.address,
+        envelope->channel == PeerChannel::kNode ? message : std::string_view());
+  }
+  sender.pin = {sender_address, now + kAddressPinDuration};
   sender.current = sender_address;
   sender.is_from_peer = true;
   handler_.OnMessage(envelope->channel, envelope->sender, sender_address, message);
@@ -103,7 +114,8 @@ void PeerMessenger::SetMappedAddress(NodeId peer, const std::string& address) {
     return;
   }
   if (const Result<Address> parsed = Address::Parse(address); parsed.ok()) {
-    addresses_[peer] = {.current = *parsed, .mapped = address, .parsed_mapped = *parsed};
+    PeerAddress& record = addresses_[peer];
+    record = {.current = *parsed, .mapped = address, .parsed_mapped = *parsed, .pin = record.pin};
   }
 }
 

@@ -26,6 +26,12 @@ class PeerMessenger final : public raft::Transport {
     // `sender` is kNoNode only for a joining node, and then the channel is kNode.
     virtual void OnMessage(PeerChannel channel, NodeId sender, const Address& sender_address,
                            std::string_view body) = 0;
+
+    // A message of `peer` from `refused_address` was dropped, because `peer` has just sent another
+    // from `pinned_address`. `node_message` is its body if its channel is kNode, and else empty.
+    virtual void OnAddressConflict(NodeId /*peer*/, const Address& /*refused_address*/,
+                                   const Address& /*pinned_address*/,
+                                   std::string_view /*node_message*/) {}
   };
 
   PeerMessenger(EventLoop& loop, PeerNetwork& network, Handler& handler, uint64_t cluster_id,
@@ -69,6 +75,9 @@ class PeerMessenger final : public raft::Transport {
   // Adopts the addresses of the nodes that have sent this one no message.
   void HandleMovedNodes(const pb::MovedNodes& moved);
 
+  // Accepts the next message of `peer` from any address.
+  void UnpinAddress(NodeId peer) { addresses_[peer].pin = {}; }
+
   // From now on, sends `peer` nothing but a revocation notice for each of its messages.
   void RevokePeer(NodeId peer) { addresses_[peer].is_revoked = true; }
   // The same for the ids from `first_peer` to `last_peer`.
@@ -83,12 +92,19 @@ class PeerMessenger final : public raft::Transport {
   std::vector<NodeId> FindNodesAt(const Address& address) const;
 
  private:
+  // The only address from which a peer's messages are accepted until `expiry_time`.
+  struct AddressPin {
+    Address address;
+    TimePoint expiry_time;
+  };
+
   struct PeerAddress {
     Address current;
     std::string mapped;
     bool is_revoked = false;
     bool is_from_peer = false;  // `current` is the origin of its last message.
     Address parsed_mapped;
+    AddressPin pin;
   };
 
   bool IsInRevokedRange(NodeId peer) const;

@@ -42,7 +42,7 @@ size_t GetMaxEncodedBytes(const Message& message) {
 Message ReadMessage(ByteReader& reader) {
   const Message message{
       .type = static_cast<MessageType>(
-          reader.ReadBoundedVarint(static_cast<uint64_t>(MessageType::kSnapshotRequest))),
+          reader.ReadBoundedVarint(static_cast<uint64_t>(MessageType::kSupersededBootsReply))),
       .flags = static_cast<uint16_t>(reader.ReadBoundedVarint(UINT16_MAX)),
       .group = static_cast<GroupId>(reader.ReadBoundedVarint(kMaxShard)),
       .term = reader.ReadBoundedVarint(kMaxCounter),

@@ -69,6 +69,9 @@ enum class MessageType : uint8_t {
   kRollbackNotice = 22,
   // The sender has a damaged snapshot and no leader. `position` is the base of its log.
   kSnapshotRequest = 23,
+  // For the node. `payload` is the encoding of the sender's SupersededBoots, and `nonce` its hash.
+  kSupersededBoots = 24,
+  kSupersededBootsReply = 25,  // Echoes `nonce`.
 };
 
 enum MessageFlag : uint16_t {

@@ -76,6 +76,10 @@ void Recovery::HandleLeaderConfirmation(NodeId leader, const Message& reply) {
   std::vector<NodeId> voters = ReadNodes(reader);
   if (!reader.ok()) return;
   InsertNode(voters, leader);
+  // Each majority needs a witness of this boot, in case the disk's original starts again.
+  const size_t witness_count =
+      std::ranges::count_if(voters, [&](NodeId voter) { return ContainsNode(responders_, voter); });
+  if (2 * witness_count < voters.size()) return;
   RIDGEWAY_COVER("raft.recovered_from_leader");
   Finish(reply.term + 1, {reply.position, std::move(voters)});
 }

@@ -6,18 +6,26 @@
 
 namespace ridgeway::raft {
 
-void EvidenceExchange::HandleDiskVersion(NodeId sender, const DiskVersion& disk_version) {
+bool EvidenceExchange::HandleDiskVersion(NodeId sender, const DiskVersion& disk_version) {
+  if (host_.rollback_detector.GetSupersededBoots().Contains(sender, disk_version.boot_nonce)) {
+    RIDGEWAY_COVER("raft.packet_of_superseded_boot");
+    host_.outbox.Add(sender, host_.outbox.CreateSupersededBootsMessage());
+    return false;
+  }
+  host_.outbox.ValidateAcknowledgement(sender, disk_version.boot_nonce);
   host_.rollback_detector.RecordDiskVersion(sender, disk_version);
   const std::string evidence = host_.rollback_detector.TakeDueEvidence(sender, disk_version);
-  if (evidence.empty()) return;
-  host_.outbox.Add(sender, {.type = MessageType::kDiskEvidence, .payload = evidence});
+  if (!evidence.empty()) {
+    host_.outbox.Add(sender, {.type = MessageType::kDiskEvidence, .payload = evidence});
+  }
+  return true;
 }
 
 bool EvidenceExchange::ConsumeEvidence(NodeId sender, const DiskVersion& disk_version,
                                        Message& message) {
   switch (message.type) {
     case MessageType::kDiskEvidence:
-      CheckEvidence(sender, message.payload);
+      AdoptEvidence(sender, message.payload);
       if (host_.rollback_detector.IsHistoryDurable()) {
         host_.outbox.Add(sender,
                          {.type = MessageType::kDiskEvidenceReply, .payload = message.payload});
@@ -26,9 +34,20 @@ bool EvidenceExchange::ConsumeEvidence(NodeId sender, const DiskVersion& disk_ve
     case MessageType::kDiskEvidenceReply:
       host_.rollback_detector.DropEvidence(sender, disk_version, message.payload);
       return true;
+    case MessageType::kSupersededBoots:
+      HandleSupersededBoots(sender, message);
+      return true;
+    case MessageType::kSupersededBootsReply:
+      host_.outbox.RecordAcknowledgement(sender, disk_version.boot_nonce, message.nonce);
+      return true;
+    case MessageType::kRecoveryQuery:
+      // The sender counts the reply as that of a durable witness of its boot, and repeats the
+      // query.
+      return message.HasFlag(kRecovering) &&
+             (disk_version.position == 0 || !host_.rollback_detector.AreBootsDurable());
     case MessageType::kRecoveryReply: {
       ByteReader reader(message.payload);
-      CheckEvidence(sender, reader.ReadBytes());
+      AdoptEvidence(sender, reader.ReadBytes());
       message.payload = reader.remaining();
       return !reader.ok();
     }
@@ -59,9 +78,32 @@ void EvidenceExchange::CheckEvidence(NodeId witness, std::string_view evidence) 
                     host_.node);
     }
   }
+}
+
+void EvidenceExchange::AdoptEvidence(NodeId witness, std::string_view evidence) {
+  CheckEvidence(witness, evidence);
+  if (host_.rollback_detector.SupersedeBoots(evidence)) {
+    // The peers that have replied so far may still count the superseded boots.
+    for (auto& [id, replica] : directory_.GetReplicas()) {
+      if (replica.GetState().is_recovering) replica.UpdateConsensus().RestartRecovery();
+    }
+  }
   if (!evidence.empty() && host_.rollback_detector.HasResumedWithout(witness)) {
     host_.outbox.Add(witness, {.type = MessageType::kRollbackNotice});
   }
+}
+
+void EvidenceExchange::HandleSupersededBoots(NodeId sender, const Message& message) {
+  RollbackDetector& detector = host_.rollback_detector;
+  detector.MergeSupersededBoots(message.payload);
+  if (detector.GetSupersededBoots().Contains(host_.node, detector.GetOwnDiskVersion().boot_nonce)) {
+    return host_.Fail(
+        Status(ErrorCode::kExists,
+               fmt::format("another process has replaced this one as node {}, with a copy of this "
+                           "data directory; to run both, empty this directory",
+                           host_.node)));
+  }
+  host_.outbox.Add(sender, {.type = MessageType::kSupersededBootsReply, .nonce = message.nonce});
 }
 
 // A replica that has been out of contact may be about to get a kRollbackNotice.

@@ -13,15 +13,19 @@ class EvidenceExchange {
   EvidenceExchange(HostContext& host, ReplicaDirectory& directory)
       : host_(host), directory_(directory) {}
 
-  // Required for each packet, before its messages.
-  void HandleDiskVersion(NodeId sender, const DiskVersion& disk_version);
+  // Required for each packet, before its messages. Returns false if the packet must be dropped.
+  bool HandleDiskVersion(NodeId sender, const DiskVersion& disk_version);
 
   // Handles the evidence in `message`, if there is any, and removes it. Returns true if nothing
   // remains for a replica.
   bool ConsumeEvidence(NodeId sender, const DiskVersion& disk_version, Message& message);
 
- private:
+  // See Host::CheckDiskEvidence.
   void CheckEvidence(NodeId witness, std::string_view evidence);
+
+ private:
+  void AdoptEvidence(NodeId witness, std::string_view evidence);
+  void HandleSupersededBoots(NodeId sender, const Message& message);
   bool ShouldDelayRemoval(NodeId sender, GroupId group);
 
   HostContext& host_;

@@ -18,7 +18,7 @@ class HostContext {
         node(host_options.node),
         options(host_options.raft),
         log(std::move(shared_log)),
-        rollback_detector(loop, *log),
+        rollback_detector(loop, *log, node),
         outbox(transport, rollback_detector) {}
   virtual ~HostContext() = default;
 

@@ -44,6 +44,20 @@ void Outbox::SendBulk(NodeId peer, const Message& message) {
   SendAlone({peer, PeerPriority::kBulk}, message);
 }
 
+void Outbox::ValidateAcknowledgement(NodeId peer, uint64_t boot_nonce) {
+  const auto found = acknowledgements_.find(peer);
+  if (found != acknowledgements_.end() && found->second.boot_nonce != boot_nonce) {
+    acknowledgements_.erase(found);
+  }
+}
+
+Message Outbox::CreateSupersededBootsMessage() const {
+  const SupersededBoots& boots = rollback_detector_.GetSupersededBoots();
+  return {.type = MessageType::kSupersededBoots,
+          .nonce = boots.GetHash(),
+          .payload = boots.GetEncoding()};
+}
+
 void Outbox::SendAlone(Destination destination, const Message& message) {
   std::string packet(kHeaderReserveBytes, '\0');
   AppendMessage(message, packet);
@@ -64,9 +78,19 @@ void Outbox::SendPacket(Destination destination, std::string& packet) {
   header_.clear();
   AppendFixed(kPacketVersion, header_);
   AppendDiskVersion(rollback_detector_.GetOwnDiskVersion(), header_);
-  const size_t offset = kHeaderReserveBytes - header_.size();
-  header_.copy(packet.data() + offset, header_.size());
-  transport_.Send(destination.first, destination.second, std::string_view(packet).substr(offset));
+  const auto [peer, priority] = destination;
+  const uint64_t hash = rollback_detector_.GetSupersededBoots().GetHash();
+  if (hash == 0 || priority == PeerPriority::kDatagramOnly ||
+      acknowledgements_[peer].hash == hash) {
+    const size_t offset = kHeaderReserveBytes - header_.size();
+    header_.copy(packet.data() + offset, header_.size());
+    transport_.Send(peer, priority, std::string_view(packet).substr(offset));
+  } else {
+    AppendMessage(CreateSupersededBootsMessage(), header_);
+    packet.replace(0, kHeaderReserveBytes, header_);
+    transport_.Send(peer, priority == PeerPriority::kBulk ? priority : PeerPriority::kUrgent,
+                    packet);
+  }
   packet.clear();
   if (packet.capacity() > 2 * kFullPacketBytes) packet.shrink_to_fit();
 }

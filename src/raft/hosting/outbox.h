@@ -14,7 +14,9 @@ namespace ridgeway::raft {
 // A packet is this version, the sender's DiskVersion, and any number of messages.
 inline constexpr uint8_t kPacketVersion = 1;
 
-// Coalesces the messages of all groups into one packet for each peer, priority and flush.
+// Coalesces the messages of all groups into one packet for each peer, priority and flush. Each
+// packet starts with a kSupersededBoots until the peer has acknowledged that. So a node that counts
+// this one toward a quorum counts no boot that this one knows to be superseded.
 class Outbox {
  public:
   Outbox(Transport& transport, const RollbackDetector& rollback_detector)
@@ -30,8 +32,23 @@ class Outbox {
   // Sends `message` at once, in a packet of its own on the bulk priority.
   void SendBulk(NodeId peer, const Message& message);
 
+  // The boot `boot_nonce` of `peer` has merged the SupersededBoots with `hash`.
+  void RecordAcknowledgement(NodeId peer, uint64_t boot_nonce, uint64_t hash) {
+    acknowledgements_[peer] = {boot_nonce, hash};
+  }
+
+  // Drops the acknowledgement of `peer`, unless it is from the boot `boot_nonce`.
+  void ValidateAcknowledgement(NodeId peer, uint64_t boot_nonce);
+
+  Message CreateSupersededBootsMessage() const;
+
  private:
   using Destination = std::pair<NodeId, PeerPriority>;
+
+  struct Acknowledgement {
+    uint64_t boot_nonce = 0;
+    uint64_t hash = 0;
+  };
 
   std::string& GetPacket(Destination destination);
   void SendAlone(Destination destination, const Message& message);
@@ -41,6 +58,7 @@ class Outbox {
   const RollbackDetector& rollback_detector_;
   absl::flat_hash_map<Destination, std::string> packets_;
   std::vector<Destination> pending_destinations_;
+  absl::flat_hash_map<NodeId, Acknowledgement> acknowledgements_;
   std::string header_;
 };
 

@@ -9,7 +9,8 @@ namespace ridgeway::raft {
 namespace {
 
 constexpr uint8_t kFirstFormatVersion = 1;
-constexpr uint8_t kFormatVersion = 2;
+constexpr uint8_t kHistoryFormatVersion = 2;
+constexpr uint8_t kFormatVersion = 3;  // Adds the superseded boots.
 
 // These three keep the metadata below kMaxLogMetadataBytes. Evidence of a boot that has left the
 // history counts as a rollback.
@@ -80,8 +81,11 @@ Status RollbackDetector::Restore(const RecoveredLog& recovered) {
   const auto version = reader.ReadFixed<uint8_t>();
   first_epoch_ = reader.ReadFixed<uint64_t>();
   rollback_count_ = reader.ReadVarint();
-  if (version == kFormatVersion) {
+  if (version == kFormatVersion || version == kHistoryFormatVersion) {
+    if (version == kFormatVersion) superseded_boots_.MergeEncoding(reader.ReadBytes());
     RestoreBoots(reader, recovered);
+    // The files may have been copied from a process that still runs.
+    if (is_copy && !history_.empty()) superseded_boots_.AddBoot(node_, history_.back().nonce);
   } else if (version == kFirstFormatVersion) {
     RestoreFirstFormat(reader, recovered);
   } else {
@@ -133,6 +137,7 @@ void RollbackDetector::Save() {
   AppendFixed(kFormatVersion, bytes);
   AppendFixed(first_epoch_, bytes);
   AppendVarint(rollback_count_, bytes);
+  AppendBytes(superseded_boots_.GetEncoding(), bytes);
   AppendFixed(has_detected_rollback_ ? boot_nonce_ : epoch_boot_nonce_, bytes);
   AppendBytes(EncodeBoots(history_), bytes);
   AppendFixed(boot_nonce_, bytes);
@@ -143,6 +148,7 @@ void RollbackDetector::Save() {
     AppendVarint(record.absent_boot_nonce, bytes);
   }
   save_sequence_ = log_.SetNodeMetadata(bytes);
+  if (has_unsaved_boots_) known_boots_sequence_ = save_sequence_;
   has_unsaved_boots_ = has_unsaved_positions_ = false;
   save_time_ = loop_.Now();
 }
@@ -206,27 +212,45 @@ std::string RollbackDetector::TakeDueEvidence(NodeId peer, const DiskVersion& di
   return evidence;
 }
 
+bool RollbackDetector::ShowsRollback(const Boot& witnessed) const {
+  const auto known = std::ranges::find(history_, witnessed.nonce, &Boot::nonce);
+  return witnessed.nonce != boot_nonce_ &&
+         (known == history_.end() || known->position < witnessed.position);
+}
+
 bool RollbackDetector::CheckEvidence(std::string_view evidence) {
   bool shows_rollback = false;
   for (const Boot& witnessed : DecodeBoots(evidence)) {
-    const auto known = std::ranges::find(history_, witnessed.nonce, &Boot::nonce);
-    if (witnessed.nonce == boot_nonce_ ||
-        (known != history_.end() && known->position >= witnessed.position)) {
-      continue;
-    }
+    if (!ShowsRollback(witnessed)) continue;
     shows_rollback = true;
     if (witnessed.nonce >= epoch_boot_nonce_) {
       lost_boot_nonce_ = std::min(lost_boot_nonce_, witnessed.nonce);
     }
+  }
+  if (!shows_rollback || std::exchange(has_detected_rollback_, true)) return false;
+  ++rollback_count_;
+  Save();
+  history_sequence_ = save_sequence_;
+  return true;
+}
+
+bool RollbackDetector::SupersedeBoots(std::string_view evidence) {
+  bool has_changed = false;
+  for (const Boot& witnessed : DecodeBoots(evidence)) {
+    if (!ShowsRollback(witnessed)) continue;
+    has_changed = true;
+    superseded_boots_.AddBoot(node_, witnessed.nonce);
     // The recoveries of the new epoch cover all that the boot did.
     AddToHistory({witnessed.nonce, std::numeric_limits<uint64_t>::max()});
   }
-  if (!shows_rollback) return false;
-  const bool is_new = !std::exchange(has_detected_rollback_, true);
-  if (is_new) ++rollback_count_;
+  if (!has_changed) return false;
   Save();
   history_sequence_ = save_sequence_;
-  return is_new;
+  return true;
+}
+
+void RollbackDetector::MergeSupersededBoots(std::string_view encoding) {
+  has_unsaved_boots_ |= superseded_boots_.MergeEncoding(encoding);
 }
 
 void RollbackDetector::RecordAbsentPeer(NodeId peer) {

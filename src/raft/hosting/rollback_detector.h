@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/coding.h"
+#include "raft/hosting/superseded_boots.h"
 #include "storage/shared_log.h"
 
 namespace ridgeway::raft {
@@ -26,10 +27,12 @@ DiskVersion ReadDiskVersion(ByteReader& reader);
 
 // Detects that a disk has gone back in time. A witness keeps *evidence*: the position that each
 // boot of a peer has reached. The peer compares that with the *history* on its own disk: the
-// position at which each of its boots ended. Both are the node metadata of the shared log.
+// position at which each of its boots ended. These and the SupersededBoots are the node
+// metadata of the shared log.
 class RollbackDetector {
  public:
-  RollbackDetector(EventLoop& loop, SharedLog& log) : loop_(loop), log_(log) {}
+  RollbackDetector(EventLoop& loop, SharedLog& log, NodeId node)
+      : loop_(loop), log_(log), node_(node) {}
 
   // Required first. Does not write.
   Status Restore(const RecoveredLog& recovered);
@@ -61,8 +64,20 @@ class RollbackDetector {
   std::string TakeDueEvidence(NodeId peer, const DiskVersion& disk_version);
 
   // Compares a peer's `evidence` with the history. If it shows a rollback, changes the epoch and
-  // returns true, once for each boot. The same evidence then shows none until the next rollback.
+  // returns true, once for each boot.
   bool CheckEvidence(std::string_view evidence);
+
+  // Requires CheckEvidence. Supersedes the boots by which `evidence` shows a rollback, so that it
+  // shows none until the next rollback. Returns false if there are none.
+  bool SupersedeBoots(std::string_view evidence);
+
+  const SupersededBoots& GetSupersededBoots() const { return superseded_boots_; }
+  void MergeSupersededBoots(std::string_view encoding);
+
+  // True if each boot that this node knows of a peer, and each superseded one, is durable.
+  bool AreBootsDurable() const {
+    return !has_unsaved_boots_ && durable_sequence_ >= known_boots_sequence_;
+  }
 
   // Stores that a replica has trusted the disk in this boot without a reply from `peer`.
   void RecordAbsentPeer(NodeId peer);
@@ -72,7 +87,7 @@ class RollbackDetector {
   bool HasResumedWithout(NodeId peer) const;
   bool HasResumedFromOldDisk() const;
 
-  // True if the record of this boot and all effects of CheckEvidence are durable.
+  // True if the record of this boot and all effects of a peer's evidence are durable.
   bool IsHistoryDurable() const {
     return is_boot_recorded_ && durable_sequence_ >= history_sequence_;
   }
@@ -100,11 +115,13 @@ class RollbackDetector {
 
   void RestoreFirstFormat(ByteReader& reader, const RecoveredLog& recovered);
   void RestoreBoots(ByteReader& reader, const RecoveredLog& recovered);
+  bool ShowsRollback(const Boot& witnessed) const;
   void AddToHistory(const Boot& boot);
   Peer& FindOrAddPeer(NodeId peer);
 
   EventLoop& loop_;
   SharedLog& log_;
+  const NodeId node_;
   uint64_t rollback_count_ = 0;
   uint64_t identity_hash_ = 0;
   uint64_t first_epoch_ = 0;
@@ -121,13 +138,15 @@ class RollbackDetector {
   std::vector<Boot> history_;  // Oldest first, without this boot.
 
   absl::btree_map<NodeId, Peer> peers_;
+  SupersededBoots superseded_boots_;
   bool has_unsaved_boots_ = false;
   bool has_unsaved_positions_ = false;
   TimePoint save_time_;
 
-  LogSequence save_sequence_ = 0;     // Of the last Save.
-  LogSequence boot_sequence_ = 0;     // Of the first one with `is_boot_recorded_`.
-  LogSequence history_sequence_ = 0;  // Of that one, or of the last one by CheckEvidence.
+  LogSequence save_sequence_ = 0;         // Of the last Save.
+  LogSequence boot_sequence_ = 0;         // Of the first one with `is_boot_recorded_`.
+  LogSequence history_sequence_ = 0;      // Of that one, or of the last one for a rollback.
+  LogSequence known_boots_sequence_ = 0;  // Of the last one with `has_unsaved_boots_`.
   LogSequence durable_sequence_ = 0;
 };
 

@@ -267,7 +267,7 @@ TEST(ConsensusTest, RemovedVoterWithTheLongestLogPassesItOn) {
 
 // Node 3 takes its vote floor from the leader, whose own disk is restored later.
 TEST(ConsensusTest, VoteFloorFromTheLeaderDoesNotHideAVoterFromItsRecovery) {
-  CoreGroup group(3);
+  CoreGroup group(4);
   const PersistentState old_leader_disk = group.CopyDisk(1);
   const PersistentState old_follower_disk = group.CopyDisk(3);
   Propose(group, 1, "a");
@@ -275,7 +275,7 @@ TEST(ConsensusTest, VoteFloorFromTheLeaderDoesNotHideAVoterFromItsRecovery) {
   group.SetFilter([](const Envelope& envelope) {
     const Message message = envelope.Decode();
     const bool has_entries = message.type == MessageType::kAppend && !message.payload.empty();
-    return envelope.receiver != 3 || (envelope.sender == 1 && !has_entries);
+    return envelope.receiver != 3 || (envelope.sender != 4 && !has_entries);
   });
   for (int tick_count = 0; tick_count < 5; ++tick_count) group.Tick(1);
   ASSERT_FALSE(group.GetState(3).is_recovering);

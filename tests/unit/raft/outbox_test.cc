@@ -19,7 +19,7 @@ struct RecordingTransport final : Transport {
 TEST(OutboxTest, AppendsOfSeveralGroupsShareDatagramsWithoutOverflowingThem) {
   LogHarness harness;
   ASSERT_TRUE(harness.Restart().ok());
-  RollbackDetector detector(harness.machine.GetProcess()->GetLoop(), *harness.log);
+  RollbackDetector detector(harness.machine.GetProcess()->GetLoop(), *harness.log, /*node=*/1);
   ASSERT_TRUE(detector.Restore(harness.recovered).ok());
   RecordingTransport transport;
   Outbox outbox(transport, detector);
