@@ -21,3 +21,6 @@ Still logged: whatever ends a transaction, repairs, garbage settings and timesta
 **Expected failures.** `KnownReserveIssueTest` runs one node at level 3 with the production reserve. Its shard stopped serving after 136 restarts (one seed), and
 after about 250 key rotations before those waited (`KeyRotationsLeaveTheReserve`). The estimate of 250 restarts was too high: with its elections, a restart takes four to eight blocks. The
 node serves again after a restart with free space.
+
+**Packing within the reserve, rejected on paper.** Each restart must store a boot and a term, so only reuse of log space removes the limit. Packing would free the padding, but must first release the reserve for its output. The program that filled
+the disk can take that space, and a segment with many live entries does not fit. Either failure ends all elections at once, instead of after 135 restarts.

@@ -11,4 +11,6 @@
 A second look, by reasoning only, found no fix that is worth its cost. The refused datagram may have a duplicate that reaches a later leader, so `no_space` needs a durable record, or a clock. A record for each client
 would use the space that is kept for deletes and elections. A fence by issue time would make an answer depend on two leaders' clocks. And a check before each idle client's create would double the requests at the start of a checkpoint.
 
+A record in the leader's memory is not enough either: a request can be replayed until its ticket expires, after a restart too.
+
 **Tests.** `FullDiskTest.FirstCreateOfANewClientIsRefused`, and the expected failure after it. **Cost.** One round trip before some creates, while a log is full.

@@ -172,13 +172,17 @@ class UnwitnessedRollbackTest : public HostTest {
  protected:
   using HostTest::HostTest;
 
-  void ForkHistory(size_t lost_command_count, size_t later_command_count) {
+  // The wall clocks are ahead by `clock_offset` while the lost commands commit.
+  void ForkHistory(size_t lost_command_count, size_t later_command_count,
+                   Duration clock_offset = {}) {
     RunFor(3s);
     for (const NodeId node : {1, 2, 3}) cluster.GetMachine(node).LosePower();
     const simulation::DiskImage image = GetDisk(2).CopyImage();
     const GroupHistory common_history = cluster.GetHistory(kGroup);
+    for (const NodeId node : {1, 2}) cluster.GetMachine(node).JumpWallClock(clock_offset);
     for (const NodeId node : {1, 2}) StartNode(node);
     ASSERT_TRUE(cluster.CommitCommands(kGroup, lost_command_count));
+    for (const NodeId node : {1, 2}) cluster.GetMachine(node).JumpWallClock(-clock_offset);
     RunFor(3s);
     witness_status_ = cluster.GetStatus(1, kGroup);
     for (const NodeId node : {1, 2}) cluster.GetMachine(node).LosePower();
@@ -265,6 +269,13 @@ TEST_F(UnwitnessedRollbackTest, WitnessKeepsAShorterLog) {
 
 TEST_F(UnwitnessedRollbackTest, WitnessKeepsACompactedLog) {
   ForkHistory(2000, 5);
+  ExpectWitnessToKeepItsLog();
+}
+
+// Only the term boundaries keep this witness from winning an election.
+TEST_F(UnwitnessedRollbackTest, WitnessWithALaterTermAndACompactedLogReplacesNoHistory) {
+  ForkHistory(2000, 5, /*clock_offset=*/1h);
+  ASSERT_LT(cluster.GetStatus(3, kGroup).term, witness_status_.term);
   ExpectWitnessToKeepItsLog();
 }
 
