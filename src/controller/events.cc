@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/path.h"
+#include "protocol/frame.h"
 
 namespace ridgeway {
 
@@ -19,6 +20,15 @@ void LogEvent(const pb::Event& event) {
   spdlog::info("event={} description=[{}] reason=[{}]{}", event.kind(), event.description(),
                event.reason(),
                event.credential().empty() ? "" : " credential=" + QuoteText(event.credential()));
+}
+
+pb::MergedDirectory MakeMergedDirectory(uint64_t hash_seed, std::string_view path,
+                                        uint64_t directory_id, const pb::Route& parent) {
+  pb::MergedDirectory merged;
+  merged.set_directory_id(directory_id);
+  merged.set_parent_directory_id(parent.directory_id());
+  merged.set_hash(GetFragmentHash(hash_seed, GetEntryRouteKey(hash_seed, path), parent.prefix()));
+  return merged;
 }
 
 }  // namespace ridgeway

@@ -16,4 +16,8 @@ void RemoveOldEvents(std::deque<pb::Event>& events, size_t max_count, size_t& tr
 // Writes `event` to the process's log.
 void LogEvent(const pb::Event& event);
 
+// For the event of a merge of the directory `path` into the partition `parent`.
+pb::MergedDirectory MakeMergedDirectory(uint64_t hash_seed, std::string_view path,
+                                        uint64_t directory_id, const pb::Route& parent);
+
 }  // namespace ridgeway

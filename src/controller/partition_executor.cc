@@ -10,6 +10,7 @@
 #include "base/coverage.h"
 #include "base/path.h"
 #include "controller/call_reply.h"
+#include "controller/events.h"
 #include "protocol/change_history.h"
 #include "protocol/route_range.h"
 #include "protocol/shard.pb.h"
@@ -156,11 +157,20 @@ class PartitionExecutor::Change {
       merge.set_first_hash(target.range.first);
       merge.set_last_hash(target.range.last);
       merge.set_into_parent(layout_.into_parent);
+      if (layout_.into_parent) DescribeMergedDirectory(merge.directory_id());
       return RunStep(target.shard, request, [this, index](const pb::ShardAdminReply&) {
         ListFragments(layout_.targets[index].shard, [this, index] { JoinTargets(index + 1); });
       });
     }
     WaitForRoutes(std::min(deadline_, loop_.Now() + kMaxRouteWait));
+  }
+
+  void DescribeMergedDirectory(EntryId directory_id) {
+    const RouteKey key = GetEntryRouteKey(executor_.hash_seed_, path_);
+    const std::optional<pb::Route> parent = executor_.view_.FindRoute(key);
+    if (!parent || result_.departures_size() > 1) return;
+    *result_.mutable_merged_directory() =
+        MakeMergedDirectory(executor_.hash_seed_, path_, directory_id, *parent);
   }
 
   bool IsRouteTableCurrent() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "base/name_hash.h"
 #include "base/time.h"
 #include "protocol/cluster_map.pb.h"
+#include "protocol/control.pb.h"
 #include "protocol/shard_admin.pb.h"
 #include "ridgeway/status.h"
 
@@ -49,6 +51,7 @@ struct BalancerAction {
   std::string description;  // See pb::Event.
   std::string reason;
   std::vector<pb::Departure> departures;
+  std::optional<pb::MergedDirectory> merged_directory;
 };
 
 }  // namespace ridgeway

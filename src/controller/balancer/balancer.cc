@@ -137,7 +137,10 @@ void Balancer::EndCommand(uint64_t id) {
 
 void Balancer::ObserveEvent(const pb::Event& event) {
   EndCommand(~event.id());  // If this is the event of a command that has timed out.
-  if (event.manual_directory_id() == 0 && event.departures().empty()) return;
+  if (event.manual_directory_id() == 0 && event.departures().empty() &&
+      !event.has_merged_directory()) {
+    return;
+  }
   const TimePoint now = context_.loop.Now();
   // The wall time may have jumped back.
   const Duration age =
@@ -147,6 +150,7 @@ void Balancer::ObserveEvent(const pb::Event& event) {
       policy_->ObserveManualChange(event.manual_directory_id(), time);
     for (const pb::Departure& departure : event.departures())
       policy_->ObserveDeparture(departure, time);
+    if (event.has_merged_directory()) policy_->ObserveMerge(event.merged_directory());
   });
 }
 
@@ -206,6 +210,7 @@ void Balancer::FinishAction(const BalancerAction& action, const Status& status) 
     event.set_description(action.description);
     event.set_reason(action.reason);
     event.mutable_departures()->Assign(action.departures.begin(), action.departures.end());
+    if (action.merged_directory) *event.mutable_merged_directory() = *action.merged_directory;
     LogEvent(event);
     return editor_.RecordEvent(std::move(event));
   }

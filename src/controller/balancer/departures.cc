@@ -86,6 +86,14 @@ void RecordDeparture(BalancerHistory& history, EntryId directory_id,
   known->time = std::max(known->time, record.time);
 }
 
+void RecordMerge(BalancerHistory& history, const pb::MergedDirectory& merged) {
+  for (const MigrationRecord& record : FindRecords(history, merged.directory_id(), HashRange())) {
+    RecordDeparture(
+        history, merged.parent_directory_id(),
+        {{merged.hash(), merged.hash()}, record.shard, record.time, /*is_from_merge=*/true});
+  }
+}
+
 void TrackDepartures(PlanningRound& round) {
   BalancerHistory& history = round.history();
   DetectImport(round);
@@ -125,6 +133,7 @@ std::vector<pb::Departure> ListDepartures(PlanningRound& round, const Partition&
   std::map<ShardId, TimePoint> times = {{partition.shard->id, round.now()}};
   for (const MigrationRecord& record :
        FindRecords(round.history(), directory_id, partition.range())) {
+    if (record.is_from_merge) continue;  // The event of the merge has it, with its exact range.
     TimePoint& time = times.try_emplace(record.shard, record.time).first->second;
     time = std::max(time, record.time);
   }

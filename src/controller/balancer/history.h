@@ -54,6 +54,7 @@ struct MigrationRecord {
   HashRange range;
   ShardId shard = 0;
   TimePoint time;
+  bool is_from_merge = false;  // Only a subdirectory has left `shard`, before it was merged.
 };
 
 // A partition that is to be on `destination`. A piece of a split has one even if it stays.

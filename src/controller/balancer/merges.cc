@@ -5,6 +5,7 @@
 #include "base/path.h"
 #include "controller/balancer/cost_function.h"
 #include "controller/balancer/planning_round.h"
+#include "controller/events.h"
 
 // Removes the partitions that no longer pay for their routes.
 namespace ridgeway {
@@ -46,6 +47,11 @@ bool IsNeededForSize(std::span<const Partition> fragments) {
   return CountEntries(fragments) >= peak_entry_count / 2;
 }
 
+// Merges must keep up with a series of hot directories, and an empty one has no data to move.
+bool MayReturn(const Partition& fragment, double merged_entry_count) {
+  return merged_entry_count == 0 || HasExcessRoutes(*fragment.shard);
+}
+
 bool CanGather(PlanningRound& round, std::span<const Partition> fragments,
                const Shard& destination) {
   const double entry_count = CountEntries(fragments);
@@ -55,11 +61,10 @@ bool CanGather(PlanningRound& round, std::span<const Partition> fragments,
   if (!has_space || IsNeededForSize(fragments)) return false;
   for (size_t index = 0; index < fragments.size(); ++index) {
     const Partition& fragment = fragments[index];
-    // Merges must keep up with a series of hot directories, and an empty one has no data to move.
-    const bool may_return = entry_count == 0 || HasExcessRoutes(*fragment.shard);
     if ((index > 0 && fragments[index - 1].range().last + 1 != fragment.range().first) ||
         !IsCold(round, fragment, entry_count == 0) || !fragment.IsMovable() ||
-        (!may_return && round.HasRecentlyLeft(fragment, destination))) {
+        (!MayReturn(fragment, entry_count) &&
+         round.HasRecentlyLeft(fragment, fragment.range(), destination))) {
       return false;
     }
   }
@@ -77,13 +82,26 @@ void StartMerge(PlanningRound& round, std::span<Partition> fragments, const Shar
     last_warm = std::max(last_warm, fragment.history->last_warm);
     fragment.is_locked = true;
   }
-  const uint64_t action_id = round.AddAction(
-      {.change = merge,
-       .description = fmt::format("{} {}on shard {}", FormatPartition(merge.path, merge.range),
-                                  merge.into_parent ? "into its parent " : "", destination.id),
-       .reason = fmt::format("it had {:.0f} entries in {} partitions, and was cold for {:.0f} s",
-                             CountEntries(fragments), fragments.size(),
-                             ToSeconds(round.now() - last_warm))});
+  BalancerAction action{
+      .change = merge,
+      .description = fmt::format("{} {}on shard {}", FormatPartition(merge.path, merge.range),
+                                 merge.into_parent ? "into its parent " : "", destination.id),
+      .reason = fmt::format("it had {:.0f} entries in {} partitions, and was cold for {:.0f} s",
+                            CountEntries(fragments), fragments.size(),
+                            ToSeconds(round.now() - last_warm))};
+  if (parent != nullptr && fragments.size() == 1 &&
+      !MayReturn(fragments[0], CountEntries(fragments))) {
+    const EntryId directory_id = fragments[0].route->directory_id();
+    action.departures = ListDepartures(round, fragments[0]);
+    action.merged_directory =
+        MakeMergedDirectory(round.input().hash_seed, merge.path, directory_id, *parent->route);
+    if (fragments[0].shard != &destination) {
+      RecordDeparture(round.history(), directory_id,
+                      {merge.range, fragments[0].shard->id, round.now()});
+    }
+    RecordMerge(round.history(), *action.merged_directory);
+  }
+  const uint64_t action_id = round.AddAction(std::move(action));
   std::vector<std::string>& locked_paths = round.history().running_merges[action_id];
   locked_paths.push_back(merge.path);
   if (parent == nullptr) return;

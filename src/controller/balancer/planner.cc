@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/path.h"
 #include "controller/balancer/cost_function.h"
 #include "controller/balancer/planning_round.h"
+#include "protocol/frame.h"
 
 // The greedy step: for each shard, takes the leader transfer, move or split with the highest gain.
 namespace ridgeway {
@@ -54,9 +56,21 @@ struct Candidate {
 // A partition, or a piece that its split would leave.
 struct Piece {
   std::string_view path;
+  HashRange range;  // Within the partition.
   ResourceUsage usage;
   bool awaits_readers = false;
 };
+
+// A subdirectory has one hash in the partition.
+HashRange GetPieceRange(PlanningRound& round, const Partition& partition,
+                        const pb::SplitPiece& piece) {
+  // The report may predate a rename.
+  if (!HasPathPrefix(piece.path(), partition.path())) return partition.range();
+  const auto get_hash = [&](NameHash hash) {
+    return GetFragmentHash(round.input().hash_seed, {piece.path(), hash}, partition.path());
+  };
+  return {get_hash(piece.first_hash()), get_hash(piece.last_hash())};
+}
 
 Shards ListShardsWithLeader(ClusterModel& model) {
   Shards shards;
@@ -90,6 +104,10 @@ Shards FindDestinations(PlanningRound& round) {
   return shards;
 }
 
+bool IsUrgent(const Gain& gain, const Shard& source) {
+  return gain.memory > 0 || (gain.cpu > 0 && source.leader->loop_utilization >= kUrgentUtilization);
+}
+
 // The result has no destination if `piece` should stay.
 Candidate FindBestMove(PlanningRound& round, Partition& partition, const Piece& piece,
                        const Shards& destinations) {
@@ -107,8 +125,11 @@ Candidate FindBestMove(PlanningRound& round, Partition& partition, const Piece& 
     if (!concentration) concentration = model.ComputeConcentration(piece.path, partition.path());
     gain.concentration = EvaluateScattering(model, *concentration, source, *destination,
                                             piece.usage.entry_count, piece.awaits_readers);
+    // Directories that were merged from all shards must not keep their siblings on an overloaded
+    // node.
+    const bool ignores_merges = piece.path == partition.path() && IsUrgent(gain, source);
     if (gain.GetTotal() > best.gain.GetTotal() && round.CanAccept(*destination, piece.usage) &&
-        !round.HasRecentlyLeft(partition, *destination)) {
+        !round.HasRecentlyLeft(partition, piece.range, *destination, ignores_merges)) {
       best = {.gain = gain, .partition = &partition, .destination = destination};
     }
   }
@@ -125,8 +146,9 @@ void PlanSplit(PlanningRound& round, Partition& partition, PartitionOrigin origi
   const auto place_piece = [&](const pb::SplitPiece& piece, const ResourceUsage& part) -> Shard& {
     const bool awaits_readers = is_size_split && !has_readers &&
                                 part.entry_count >= kMinScatteredSize * round.model().size_cap();
-    const Candidate move =
-        FindBestMove(round, partition, {piece.path(), part, awaits_readers}, shards);
+    const Candidate move = FindBestMove(
+        round, partition,
+        {piece.path(), GetPieceRange(round, partition, piece), part, awaits_readers}, shards);
     return move.destination != nullptr ? *move.destination : *partition.shard;
   };
   round.PlanSplit(partition,
@@ -152,8 +174,10 @@ Candidate EvaluateLoadSplit(PlanningRound& round, Partition& partition,
   const PlanningRound::Pieces& pieces = partition.report->load_split();
   Candidate best;
   for (const pb::SplitPiece& piece : pieces) {
-    best.KeepBetter(FindBestMove(
-        round, partition, {piece.path(), partition.usage().Scale(piece.share())}, destinations));
+    const HashRange range = GetPieceRange(round, partition, piece);
+    best.KeepBetter(FindBestMove(round, partition,
+                                 {piece.path(), range, partition.usage().Scale(piece.share())},
+                                 destinations));
   }
   best.is_split = true;
   best.gain.size = std::min(best.gain.size, 0.0);  // The shares are not those of the entries.
@@ -168,12 +192,10 @@ Candidate FindBestAction(PlanningRound& round, const Shard& shard, const Shards&
     // A load that has ended since it entered the average is no reason to move.
     if (!partition->IsMovable() || partition->has_lost_load) continue;
     Candidate candidate =
-        FindBestMove(round, *partition, {partition->path(), partition->usage()}, destinations);
+        FindBestMove(round, *partition, {partition->path(), partition->range(), partition->usage()},
+                     destinations);
     candidate.KeepBetter(EvaluateLoadSplit(round, *partition, destinations));
-    const bool is_urgent =
-        candidate.gain.memory > 0 ||
-        (candidate.gain.cpu > 0 && shard.leader->loop_utilization >= kUrgentUtilization);
-    if (is_urgent ||
+    if (IsUrgent(candidate.gain, shard) ||
         !round.WasChangedManually(*partition, round.options().manual_change_cooldown)) {
       best.KeepBetter(candidate);
     }

@@ -42,13 +42,14 @@ bool PlanningRound::CanAccept(const Shard& destination, const ResourceUsage& usa
          });
 }
 
-bool PlanningRound::HasRecentlyLeft(const Partition& partition, const Shard& shard) const {
-  const HashRange range = partition.range();
+bool PlanningRound::HasRecentlyLeft(const Partition& partition, HashRange range, const Shard& shard,
+                                    bool ignores_merges) const {
   const EntryId directory_id = partition.route->directory_id();
   const auto found = history_.migration_records.find(directory_id);
   return found != history_.migration_records.end() &&
          std::ranges::any_of(found->second, [&](const MigrationRecord& record) {
-           return record.shard == shard.id && record.range.Overlaps(range);
+           return record.shard == shard.id && record.range.Overlaps(range) &&
+                  !(ignores_merges && record.is_from_merge);
          });
 }
 

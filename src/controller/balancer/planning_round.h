@@ -34,8 +34,9 @@ class PlanningRound {
   // True if `destination` is healthy, and has memory for `usage`.
   bool CanAccept(const Shard& destination, const ResourceUsage& usage) const;
 
-  // True if a part of `partition` left `shard` within the return delay.
-  bool HasRecentlyLeft(const Partition& partition, const Shard& shard) const;
+  // True if a part of `range` of `partition` left `shard` within the return delay.
+  bool HasRecentlyLeft(const Partition& partition, HashRange range, const Shard& shard,
+                       bool ignores_merges = false) const;
 
   // True if the balancer took the leadership of `shard` from `node` within the return delay.
   bool HasRecentlyLed(const Node& node, const Shard& shard) const;
@@ -82,6 +83,7 @@ pb::HotDirectoryHints CreateHotDirectoryHints(PlanningRound& round);
 std::vector<NodeId> FindUnrelievedNodes(PlanningRound& round);
 
 void RecordDeparture(BalancerHistory& history, EntryId directory_id, const MigrationRecord& record);
+void RecordMerge(BalancerHistory& history, const pb::MergedDirectory& merged);
 
 // For the event of a migration of `partition`: its shard, and the others that it has recently left.
 std::vector<pb::Departure> ListDepartures(PlanningRound& round,

@@ -88,4 +88,8 @@ void BalancerPolicy::ObserveDeparture(const pb::Departure& departure, TimePoint 
                    event_time - departure.age_ms() * 1ms});
 }
 
+void BalancerPolicy::ObserveMerge(const pb::MergedDirectory& merged) {
+  RecordMerge(history_, merged);
+}
+
 }  // namespace ridgeway

@@ -31,6 +31,9 @@ class BalancerPolicy {
   // `departure` is from the event of an earlier leader of the controller.
   void ObserveDeparture(const pb::Departure& departure, TimePoint event_time);
 
+  // Passes the known departures of the directory to its parent's partition.
+  void ObserveMerge(const pb::MergedDirectory& merged);
+
   const pb::BalancerHints& hints() const { return hints_; }
 
   // True while a move or a merge is queued or running. The next round should then come soon.

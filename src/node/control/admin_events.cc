@@ -136,6 +136,9 @@ std::optional<pb::Event> MakeAdminEvent(const pb::ControlRequest& request,
   event->set_id(is_in_doubt && id != 0 ? ~id : id);
   event->set_manual_directory_id(FindChangedDirectory(request, result, view));
   if (result.ok()) *event->mutable_departures() = result->partition_change().departures();
+  if (result.ok() && result->partition_change().has_merged_directory()) {
+    *event->mutable_merged_directory() = result->partition_change().merged_directory();
+  }
   if (is_in_doubt && request.has_migrate()) AddPendingDepartures(request.migrate(), view, *event);
   if (is_in_doubt) event->mutable_reason()->append("; it timed out, and may still take effect");
   return event;

@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -287,6 +286,21 @@ class CooldownTest : public BalancerTest {
     return GetStatus().shards(shard - kFirstShard).summary().entry_count();
   }
 
+  // Each directory visits `shard`, returns, and is merged into /data.
+  void MergeDirectoriesFromShard(ShardId shard) {
+    for (int index = 0; index < 8; ++index) {
+      const std::string path = fmt::format("/data/{}", index);
+      pb::ControlRequest request;
+      request.mutable_migrate()->set_path(path);
+      for (const ShardId destination : {shard, ShardId{2}}) {
+        request.mutable_migrate()->set_destination(destination);
+        ASSERT_TRUE(SendCommand(request));
+      }
+      request.mutable_merge()->set_path(path);
+      ASSERT_TRUE(SendCommand(request));
+    }
+  }
+
   void ExpectLayoutToStayForAMinute() {
     SetBalancer(true);
     simulator_.RunFor(45s);
@@ -317,22 +331,19 @@ TEST_P(CooldownTest, ManualMergeProtectsTheReceivingPartition) {
   ExpectLayoutToStayForAMinute();
 }
 
-// A known issue: a merge does not pass the directory's departures to its parent's partition.
-TEST_P(CooldownTest, KnownIssueMergedDirectoriesReturnToTheShardThatTheyLeft) {
-  for (int index = 0; index < 8; ++index) {
-    const std::string path = fmt::format("/data/{}", index);
-    pb::ControlRequest request;
-    request.mutable_migrate()->set_path(path);
-    for (const ShardId destination : {3, 2}) {
-      request.mutable_migrate()->set_destination(destination);
-      ASSERT_TRUE(SendCommand(request));
-    }
-    request.mutable_merge()->set_path(path);
-    ASSERT_TRUE(SendCommand(request));
-  }
+TEST_P(CooldownTest, MergedDirectoriesDoNotReturnToTheShardThatTheyLeft) {
+  MergeDirectoriesFromShard(3);
   ExpectLayoutToStayForAMinute();
-  const uint64_t returned_count = CountEntries(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(returned_count, 100), "returned_count");
+  EXPECT_LT(CountEntries(3), 100);
+}
+
+TEST_P(CooldownTest, DeparturesOfMergedDirectoriesSurviveARestartOfAllNodes) {
+  MergeDirectoriesFromShard(3);
+  simulator_.RunFor(1s);
+  for (size_t index = 0; index < kNodeCount; ++index) cluster_->GetMachine(index).LosePower();
+  for (size_t index = 0; index < kNodeCount; ++index) cluster_->StartNode(index);
+  ExpectLayoutToStayForAMinute();
+  EXPECT_LT(CountEntries(3), 100);
 }
 
 TEST_P(CooldownTest, PiecesOfAManualSplitDoNotReturnToTheShardThatTheirParentLeft) {

@@ -361,6 +361,68 @@ TEST(PolicyOnSmallNamespaceTest, OnlyANegligibleDirectoryMergesIntoALargeParent)
   EXPECT_EQ(cluster.CountFragments("/small"), 1);
 }
 
+// The balancer moves hot directories to shard 2, and merges them into / once they are cold.
+class MergedDirectoryTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (int index = 0; index < 64; ++index) {
+      cluster_.AddCells({{"/other-" + std::to_string(index), 1, 0, 100}});
+    }
+    for (int index = 0; index < 64; ++index) {
+      const std::string path = "/data-" + std::to_string(index);
+      cluster_.AddCells({{path, 1, 0, 100}});
+      cluster_.SplitManually(path);
+    }
+    ReplayLoad([](const std::string& path) { return path.starts_with("/data") ? 0.02 : 0; }, 2min);
+    for (const auto& [key, partition] : cluster_.partitions()) {
+      if (partition.route.shard() == 2) moved_paths_.push_back(key.first);
+    }
+    ASSERT_GE(moved_paths_.size(), 16);
+    moved_paths_.resize(16);
+    for (int second = 0; cluster_.partitions().size() > 1; ++second) {
+      ASSERT_LT(second, 3000);
+      ReplayLoad([](const std::string&) { return 0; }, 1s);
+    }
+  }
+
+  // Returns the load of shard 2 afterwards, in cores.
+  double ReplayLoad(const std::function<double(const std::string&)>& get_cpu, Duration duration) {
+    const Trace trace = [&](Duration, std::vector<Cell>& cells) {
+      for (Cell& cell : cells) cell.cpu = get_cpu(cell.directory);
+    };
+    cluster_.Replay(trace, duration);
+    return cluster_.SumByShard(&Cell::cpu)[1];
+  }
+
+  double ReplayLoadOnMovedPaths(double cpu_per_path, Duration duration) {
+    const auto get_cpu = [&](const std::string& path) {
+      return cpu_per_path * std::ranges::count(moved_paths_, path);
+    };
+    return ReplayLoad(get_cpu, duration);
+  }
+
+  TraceCluster cluster_{2, {}};
+  std::vector<std::string> moved_paths_;
+};
+
+TEST_F(MergedDirectoryTest, ReturnsToItsShardOnlyAfterTheDelay) {
+  EXPECT_EQ(ReplayLoadOnMovedPaths(0.013, 3min), 0);
+  EXPECT_GT(ReplayLoadOnMovedPaths(0.013, 3min), 0);
+}
+
+// A known issue: the relief of an overloaded node moves whole hash ranges.
+TEST_F(MergedDirectoryTest, KnownIssueReturnsToItsShardFromAnOverloadedNode) {
+  const double returned_cpu = ReplayLoadOnMovedPaths(0.08, 3min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(returned_cpu, 0), "returned_cpu");
+}
+
+TEST_F(MergedDirectoryTest, DoesNotKeepItsSiblingsOnAnOverloadedNode) {
+  const auto get_cpu = [](const std::string& path) {
+    return path.starts_with("/other") ? 0.02 : 0;
+  };
+  EXPECT_GT(ReplayLoad(get_cpu, 60s), 0.5);
+}
+
 // Placement adds a quarter more shards once they near 10M entries, and the policy must fill them.
 TEST(PolicyAtScaleTest, NewShardsTakeEntriesFromFullOnes) {
   TraceCluster cluster(kNodeCount, GenerateCells(8000, 0));
