@@ -26,11 +26,21 @@ bulk import are exempt, which is a growth by ten size caps within 5 s. All polic
 | A hot split started just after `admin balancer off` | A node learned of it with the reply to its next report | The command waits until each node that is up has confirmed it |
 | Queued moves undid an acknowledged `admin migrate`; a lead of a tester of the fixes, a model | The balancer learned of a command from its event, which follows the reply. And an action had the sequence of its round's end | The controller protects the directory from the command's start. An action has the sequence of its round's start |
 
-**What remains.** During a bulk import, a subdirectory can return to its parent's former shard (`KnownBalancerIssueTest.BulkImportReturnsEntriesToAShard`). A merged directory's records do not
-pass to its parent.
+**What remains.** During a bulk import, a subdirectory can return to its parent's former shard (`KnownBalancerIssueTest.BulkImportReturnsEntriesToAShard`).
 
 **Tests.** `CooldownTest`, `NoHotSplitStartsDirectlyAfterItIsTurnedOff` and `SteadyGrowthReturnsNoEntryToAShard`.
 
 **Cost.** About 25 bytes in an event for each record. `admin balancer off` takes up to a report interval longer. In a slower growth, the first shard can stay small for five minutes.
 
-**Expected failures.** `CooldownTest.KnownIssueMergedDirectoriesReturnToTheShardThatTheyLeft`.
+## Merged directories
+
+**Cause.** The records stayed under the id of a directory that had no partition any more.
+
+**Fix.** A merge copies them to the directory's one hash in the receiving partition, and its event names both, for a new leader of the controller. The planner checks
+each piece of a split against the records of its own range, and no longer those of the whole partition.
+
+**A failed attempt.** When these records bound every move, 30 small directories from one shard covered all ranges of their parent, and a saturated node got no
+relief (`DoesNotKeepItsSiblingsOnAnOverloadedNode`). So urgent moves of a range ignore them (`KnownIssueReturnsToItsShardFromAnOverloadedNode`). A directory of several
+fragments passes on nothing, since the parent of a series of checkpoints could then never move for its size.
+
+**Tests.** `MergedDirectoryTest`, and the two cases of `CooldownTest` that merge. **Cost.** About 25 bytes in the event. A parent's move for size can wait five minutes.

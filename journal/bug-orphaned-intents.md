@@ -16,3 +16,13 @@ reads that each still exists. The abort of an import is void if its last chunk i
 
 **Not fixed.** An import that has voted cannot expire, so it blocks other chunked migrations to its destination until its source answers. The history tester, a model, found that by reading.
 No fix was tried: the abort of an import discards its whole range, which a second import could have filled meanwhile. `KnownIssueImportInDoubtBlocksOtherMigrationsToItsDestination` is expected to fail.
+
+A second import is safe only if it shares no directory key with the first. The source may have aborted the first, and then split, renamed or migrated any of its
+directories, which keep their keys. These designs were considered and not built, because an error in one loses entries silently:
+
+| Design | Problem |
+| --- | --- |
+| Admit an import with another source, root or path | None of them proves that the keys differ |
+| Admit one whose source's version clock is below that of the first | Sound, but seldom true |
+| Move the first import's entries from the tree into its intent | Only for 128 KiB, far below a partition of the balancer |
+| Check each chunk against the directory keys of the first | Needs a set without a bound in the replicated state, and several open imports in each user of `IntentTable::import` |

@@ -18,6 +18,13 @@ and while the controller has no leader.
 **Expected failure.** `LeaderlessControllerTest.KnownIssueFailedShardBlocksTheFormerPathOfItsDirectory`. Dropping the calls to the controller does not
 show it: the test must stop the controller's majority.
 
-**An attempt without the controller** is in `route-verifier.patch`, and is not applied. A node probes the shard of a slow call, and after 500 ms of silence
-asks the parent's shard and drops an obsolete route. The scenario and cluster simulations pass, but no random seeds or real clusters ran. A write that
-was already sent to the failed shard still times out.
+**A rejected attempt without the controller.** A node probed the shard of a slow call, and after 500 ms of silence asked the parent's shard, dropped an obsolete route
+from its own table, and told all nodes to check too. It passed the scenario and cluster simulations. A review of the code, by a model, rejected it:
+
+- It checked one path of a shard at a time, and none for 5 s after a valid one. Most slow calls to a failed shard are for its valid routes, so under load the
+  obsolete one is seldom checked. The test's shard had one route.
+- The first write still timed out.
+- An overloaded shard can miss the probe too. Each node then adds log entries to the parent's healthy shard, against P5.
+- The node's route table no longer followed from its map, so a restart brought the route back.
+
+That is too little for 110 lines, in a case that needs the controller and a second group to lose their majorities together.
