@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import threading
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any, List
@@ -23,23 +24,26 @@ class _Connection:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._futures: dict[int, asyncio.Future[Any]] = {}
         self._outcomes: deque[tuple[int, Any, BaseException | None]] = deque()
+        self._lock = threading.RLock()  # Orders the event loops of different threads.
 
     async def run_operation(self, start: Callable[..., int], *arguments: Any) -> Any:
         loop = asyncio.get_running_loop()
-        if self._futures and loop is not self._loop:
-            raise RuntimeError("the AsyncClient has pending operations on another event loop")
-        token = start(*arguments)
-        if not self._futures:
-            self._loop = loop
-            loop.add_reader(self.backend.fileno(), self._resolve_futures)
-        future = self._futures[token] = loop.create_future()
+        with self._lock:
+            if self._futures and loop is not self._loop:
+                raise RuntimeError("the AsyncClient has pending operations on another event loop")
+            token = start(*arguments)
+            if not self._futures:
+                self._loop = loop
+                loop.add_reader(self.backend.fileno(), self._resolve_futures)
+            future = self._futures[token] = loop.create_future()
         try:
             return await future
         finally:
-            self.backend.cancel(token)
-            del self._futures[token]
-            if not self._futures:
-                loop.remove_reader(self.backend.fileno())
+            with self._lock:
+                self.backend.cancel(token)
+                del self._futures[token]
+                if not self._futures:
+                    loop.remove_reader(self.backend.fileno())
 
     def iterate_scan(self, scan: _native.Scan) -> AsyncIterator[Any]:
         return AsyncScanIterator(lambda: self.run_operation(scan.read_page))

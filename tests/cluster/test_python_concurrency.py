@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -141,3 +141,23 @@ def test_asyncio_client_survives_cancellation_and_a_new_loop(stopped_cluster):
         asyncio.run(asyncio.wait_for(client.lookup("/"), 0.2))
     stopped_cluster.start()
     assert asyncio.run(client.create_many([("/f", 4)]))[0].size == 4
+
+
+def test_asyncio_client_refuses_a_second_loop_while_the_first_starts_a_call(stopped_cluster):
+    client = ridgeway.AsyncClient(stopped_cluster.config_path, timeout=600)
+    second_calls = []
+
+    def generate_paths():
+        second_calls.append(executor.submit(asyncio.run, asyncio.wait_for(client.lookup("/"), 30)))
+        wait(second_calls, timeout=0.3)
+        yield "/"
+
+    async def run_first_call():
+        task = asyncio.create_task(client.lookup_many(generate_paths()))
+        await asyncio.sleep(0)
+        with pytest.raises(RuntimeError, match="another event loop"):
+            second_calls[0].result()
+        task.cancel()
+
+    with ThreadPoolExecutor(1) as executor:
+        asyncio.run(run_first_call())
