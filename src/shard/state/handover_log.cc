@@ -29,22 +29,23 @@ void HandoverLog::RecordHandover(const Partition& partition, ShardId source, Sha
   if (!partition.quota) return;
   const Usage usage = SelectUsage(*partition.quota, counted_usage);
   const Usage uncounted_usage = usage - Usage::FromProto(partition.quota->usage());
-  records_.push_front({partition.prefix,
-                       MakeHandover(partition, source, destination, is_import, usage),
-                       is_import ? uncounted_usage : -uncounted_usage});
+  pb::HandoverRecord& record = records_.emplace_front();
+  record.set_prefix(partition.prefix);
+  *record.mutable_handover() = MakeHandover(partition, source, destination, is_import, usage);
+  (is_import ? uncounted_usage : -uncounted_usage).CopyTo(*record.mutable_uncounted_usage());
   if (records_.size() > kMaxRecordCount) records_.pop_back();
 }
 
 Usage HandoverLog::GetUncountedUsage(std::string_view path) const {
   Usage usage;
-  for (const Record& record : records_) {
-    if (IsWithinQuota(record.prefix, path)) usage += record.uncounted_usage;
+  for (const pb::HandoverRecord& record : records_) {
+    if (IsWithinQuota(record.prefix(), path)) usage += Usage::FromProto(record.uncounted_usage());
   }
   return usage;
 }
 
 void HandoverLog::ClearUncountedUsage() {
-  for (Record& record : records_) record.uncounted_usage = {};
+  for (pb::HandoverRecord& record : records_) record.clear_uncounted_usage();
 }
 
 void HandoverLog::AddHandovers(const pb::QuotaPoll& poll, const IntentTable& intents,
@@ -63,10 +64,10 @@ void HandoverLog::AddHandovers(const pb::QuotaPoll& poll, const IntentTable& int
                      /*is_import=*/false, SelectUsage(prepared.quota(), prepared.counted_usage()));
     return;
   }
-  for (const Record& record : records_) {
-    if (!IsWithinQuota(record.prefix, poll.path())) continue;
-    *reply.add_handovers() = record.handover;
-    difference -= record.handover.checksum_change();
+  for (const pb::HandoverRecord& record : records_) {
+    if (!IsWithinQuota(record.prefix(), poll.path())) continue;
+    *reply.add_handovers() = record.handover();
+    difference -= record.handover().checksum_change();
     if (difference == 0) return;
   }
   reply.clear_handovers();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <string>
 #include <string_view>
 
 #include "namespace/partition.h"
@@ -11,10 +10,14 @@
 namespace ridgeway {
 
 // The latest migrations of partitions below a quota, into and out of one shard. With them, a quota
-// corrects the last reply of the other shard if that is silent. The log is bounded and not
-// persistent, and no replicated state depends on it.
+// corrects the last reply of the other shard if that is silent. The log is bounded, and no
+// replicated state depends on it.
 class HandoverLog {
  public:
+  using RecordList = google::protobuf::RepeatedPtrField<pb::HandoverRecord>;
+  RecordList SaveRecords() const { return {records_.begin(), records_.end()}; }
+  void RestoreRecords(const RecordList& records) { records_.assign(records.begin(), records.end()); }
+
   // `counted_usage` replaces the usage of `partition` if that is an estimate.
   void RecordHandover(const Partition& partition, ShardId source, ShardId destination,
                       bool is_import, const pb::Usage& counted_usage);
@@ -29,13 +32,7 @@ class HandoverLog {
                     pb::QuotaPollReply& reply) const;
 
  private:
-  struct Record {
-    std::string prefix;
-    pb::Handover handover;
-    Usage uncounted_usage;
-  };
-
-  std::deque<Record> records_;  // Newest first.
+  std::deque<pb::HandoverRecord> records_;  // Newest first.
 };
 
 }  // namespace ridgeway

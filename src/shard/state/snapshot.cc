@@ -20,7 +20,9 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
         live_tree_(state.name_space.tree()),
         max_pinned_bytes_(max_pinned_bytes),
         retry_writer_(image_.retries),
-        tree_writer_(image_.tree) {}
+        tree_writer_(image_.tree) {
+    *handover_metadata_.mutable_handovers() = state.handovers.SaveRecords();
+  }
 
   bool ExceedsMemoryLimit() const override {
     return max_pinned_bytes_ != nullptr && live_tree_.GetPinnedBytes() > *max_pinned_bytes_;
@@ -32,7 +34,7 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
 
   Result<bool> ReadBlock(std::string& block) override {
     block.clear();
-    if (metadata_offset_ == 0 && !image_.metadata.SerializeToString(&encoded_metadata_)) {
+    if (metadata_offset_ == 0 && (!image_.metadata.SerializeToString(&encoded_metadata_) || !handover_metadata_.AppendToString(&encoded_metadata_))) {
       return Status(
           ErrorCode::kNoSpace,
           fmt::format("the partitions and transactions of shard {} exceed the limit of 2 GiB",
@@ -53,6 +55,7 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
 
  private:
   const ShardImage image_;
+  pb::ShardMetadata handover_metadata_;  // The parser merges it with that of `image_`.
   const EntryTree& live_tree_;
   const uint64_t* const max_pinned_bytes_;
   RetryTableWriter retry_writer_;
@@ -116,6 +119,7 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     state_.retries = std::move(retries);
     state_.intents = IntentTable();
     for (const pb::Intent& intent : metadata.intents()) state_.intents.Add(intent);
+    state_.handovers.RestoreRecords(metadata.handovers());
     state_.transactions.clear();
     for (const pb::Transaction& record : metadata.transactions()) {
       state_.transactions[record.id().number()] = record;

@@ -24,7 +24,8 @@ void RenameBackAndForth(AsyncClient& client, const std::string& path, const std:
 class QuotaTest : public testing::Test {
  protected:
   // /team has 4 entries, on the shards 1 to 3.
-  QuotaTest() {
+  explicit QuotaTest(std::function<void(size_t index, NodeOptions&)> configure_node = nullptr)
+      : test_(1, std::move(configure_node)) {
     test_.MkdirOnShard("/team/a", 2);
     test_.MkdirOnShard("/team/b/c", 3);
     test_.Create("/team/a/f");
@@ -459,6 +460,46 @@ TEST_P(QuotaHandoverTest, MovedEntriesCountOnceWhileAShardIsSilent) {
 INSTANTIATE_TEST_SUITE_P(SourceOrDestination, QuotaHandoverTest,
                          testing::Combine(testing::Values(2, 5), testing::Bool(),
                                           testing::Values(60, 600)));
+
+// The source of a migration to shard 5, and the silent shard. Shard 1 stores the quota.
+class QuotaRestartTest : public QuotaTest,
+                         public testing::WithParamInterface<std::pair<ShardId, ShardId>> {
+ protected:
+  QuotaRestartTest()
+      : QuotaTest([](size_t, NodeOptions& options) {
+          options.raft.min_snapshot_log_bytes = 1;
+          options.raft.snapshot_log_ratio = 0;
+        }) {}
+};
+
+TEST_P(QuotaRestartTest, MovedEntriesCountOnceAfterARestartFromSnapshots) {
+  const auto [source, silent_shard] = GetParam();
+  const std::string path = source == 1 ? "/team/moved" : "/team/a/moved";
+  test_.Mkdir(path);
+  test_.CreateFiles(path, 600);
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 606}), kOk);
+  WaitForEnforcement();
+  test_.StartMigrate(path, 5);
+  test_.WaitForState(
+      5, [](const ShardState& state) { return state.name_space.partitions().size() > 0; });
+  test_.BlockCallsTo({source, 5});
+  test_.simulator().RunFor(3s);
+  for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+    test_.cluster().GetMachine(index).Kill();
+  }
+  for (size_t index = 0; index < Scenario::kShardCount; ++index) test_.cluster().StartNode(index);
+  test_.BlockCallsTo(silent_shard);
+  test_.simulator().RunFor(8s);
+
+  EXPECT_EQ(GetQuota("/team").value_or(Quota()).entry_count, 605);
+  EXPECT_EQ(Create("/team/b/c/last"), kOk);
+  WaitForEnforcement();
+  EXPECT_EQ(Create("/team/b/c/refused"), kQuotaExceeded);
+  test_.UnblockCalls();
+}
+
+INSTANTIATE_TEST_SUITE_P(SourceOrDestination, QuotaRestartTest,
+                         testing::Values(std::pair(2, 2), std::pair(2, 5), std::pair(1, 5)));
 
 TEST_F(QuotaTest, ReadDoesNotFollowARenameOfItsDirectory) {
   ASSERT_EQ(SetQuota("/team", {.entry_count = 100}), kOk);
