@@ -1,4 +1,4 @@
-# Queued locations escape quotas (open for removed trees)
+# Queued locations escape quotas (open for the trash)
 
 Found by the history tester, a model. With a garbage delay of a day, a client with a quota of 10 entries replaced its files' locations in a loop.
 After 35 s the queue had filled nodes of 256 MiB. Another team's trash was purged, and all creates failed with `no_space`.
@@ -18,10 +18,19 @@ The tests are `QuotaLimitsTheQueuedLocations` and `WritesResumeAfterTheCollectio
 The cost is that such a directory gets `no_space` before the node is full. A loaded snapshot, a migration or a new partition starts a new count, after which the loop
 can take two thirds of the remainder.
 
+## Renames between shards, and removed trees
+
+The history tester, a model, got past that fix with the staging pattern: create on one shard, and rename over a file on another. The commit of such a rename attributed
+nothing, and the partition that queued the locations was not the one that took the creates. Now the commit attributes them, and a poll's reply tells the quota that
+its share on that shard is exceeded. The next polls make all its shards refuse locations. Only the nearest quota of a partition counts and refuses, or a quota of `/` would let
+one team stop all. The threshold is four times the free memory, so that a loop within one partition still stops only that partition. The test is `StagedGarbageTest`.
+
+A range that awaits its reclaim now carries its former partition, outside the persistent state, so a permanent removal counts too (`QuotaLimitsTheLocationsOfRemovedTrees`).
+
 ## What stays open
 
-No fix was coded for removed trees. `QuotaLimitsTheLocationsOfRemovedTrees` and `QuotaProtectsTheTrashOfOthers` are expected to fail.
+`QuotaLimitsTheLocationsOfPurgedTrees` and `QuotaProtectsTheTrashOfOthers` are expected to fail.
 
-- A reclaim queues a tree's locations later, on every shard of the tree, and knows only directory keys. It would need an owner in the replicated state.
+- A purged tree, or a removed partition, belongs to no partition with a quota, and its shard may get no poll of that quota.
 - To protect the trash of others, either the looping team's trees are purged first, and so earlier than promised, or its creates fail because of the trash, which
   is promised never to happen.

@@ -7,7 +7,7 @@ did not count, and creates passed the limit.
 
 **Cause.** The silent shard's last reply predated the handover.
 
-**Fix.** Each replica keeps its last migrations in memory (`HandoverLog`). A poll names the shard's tiling checksum in the last complete sum, and the reply lists
+**Fix.** Each replica keeps its last migrations in memory and in its snapshots (`HandoverLog`). A poll names the shard's tiling checksum in the last complete sum, and the reply lists
 the handovers since then. The aggregator applies them to the other shard's outdated reply, but only if the checksums then add up. A partition that
 migrates before its count takes the usage of its copy along.
 
@@ -15,5 +15,8 @@ migrates before its count takes the usage of its copy along.
 
 **Test.** `QuotaHandoverTest.MovedEntriesCountOnceWhileAShardIsSilent` replaces the expected failure `SumThatRepeatsAPartitionRefusesOnlyAsRetryable`.
 
-**Cost.** Up to 128 records for each replica. The corrected usage is an estimate, which errs by the writes between the last poll and the handover. If the surviving
-shard's leader restarts from a later snapshot before any poll, it lacks the record, and the former behaviour applies.
+**The first fix was incomplete.** The records were in no snapshot, so the miscount returned if the surviving shard restarted before a poll
+(`QuotaRestartTest`). They stay out of the audit's digest, because a replica that loaded an older snapshot lacks some. A first version of that test restarted every node, and passed without the fix:
+two leaders then shared a node, whose local calls the test's network filter does not see.
+
+**Cost.** Up to 128 records for each replica. The corrected usage is an estimate, which errs by the writes between the last poll and the handover.

@@ -9,15 +9,15 @@ namespace {
 
 using GarbageList = google::protobuf::RepeatedPtrField<pb::GarbageRange>;
 
-std::vector<EntryRange> DecodeGarbage(const GarbageList& messages) {
-  std::vector<EntryRange> garbage;
+std::vector<GarbageRange> DecodeGarbage(const GarbageList& messages) {
+  std::vector<GarbageRange> garbage;
   for (const pb::GarbageRange& message : messages) {
-    garbage.push_back({message.directory_key(), {message.first_hash(), message.last_hash()}});
+    garbage.push_back({{message.directory_key(), {message.first_hash(), message.last_hash()}}});
   }
   return garbage;
 }
 
-void EncodeGarbage(const std::vector<EntryRange>& garbage, GarbageList& messages) {
+void EncodeGarbage(const std::vector<GarbageRange>& garbage, GarbageList& messages) {
   for (const EntryRange& entries : garbage) {
     pb::GarbageRange& message = *messages.Add();
     message.set_directory_key(entries.directory);
@@ -71,10 +71,10 @@ void EntryStore::Erase(const EntryKey& key) {
   if (type == EntryType::kDirectory) directory_cache_.Invalidate(key);
 }
 
-void EntryStore::AddGarbage(GarbageKind kind, const EntryRange& entries) {
+void EntryStore::AddGarbage(GarbageKind kind, const EntryRange& entries, EntryId owner) {
   if (IsEmpty(entries)) return;
-  if (kind == GarbageKind::kReleased) return released_garbage_.push_back(entries);
-  (kind == GarbageKind::kMigrated ? migrated_garbage_ : removed_garbage_).push_back(entries);
+  if (kind == GarbageKind::kReleased) return released_garbage_.push_back({entries, owner});
+  (kind == GarbageKind::kMigrated ? migrated_garbage_ : removed_garbage_).push_back({entries});
 }
 
 void EntryStore::ReleaseLocations(std::span<const Location> old_locations,
@@ -105,24 +105,27 @@ size_t EntryStore::ReleaseChildren(const EntryRange& entries, size_t max_cost, s
   return child_count;
 }
 
-void EntryStore::Reclaim(size_t max_entry_count) {
-  std::vector<EntryRange>& stack = HasMigratedGarbage()   ? migrated_garbage_
-                                   : HasReleasedGarbage() ? released_garbage_
-                                                          : removed_garbage_;
+void EntryStore::Reclaim(size_t max_entry_count,
+                         absl::FunctionRef<void(EntryId, uint64_t)> on_queued) {
+  std::vector<GarbageRange>& stack = HasMigratedGarbage()   ? migrated_garbage_
+                                     : HasReleasedGarbage() ? released_garbage_
+                                                            : removed_garbage_;
   constexpr size_t kDirectoryCost = 8;  // In entries: the descent to a directory's first page.
   size_t cost = 0;
   for (; cost < max_entry_count && !stack.empty(); cost += kDirectoryCost) {
     const size_t index = stack.size() - 1;
-    const EntryRange entries = stack[index];
+    const GarbageRange entries = stack[index];
+    const uint64_t first_sequence = garbage_queue_.header().next_sequence();
     const size_t max_count = &stack == &released_garbage_
                                  ? ReleaseChildren(entries, max_entry_count, cost)
                                  : max_entry_count - cost;
+    if (entries.owner != 0) on_queued(entries.owner, first_sequence);
     const auto [erased_count, is_finished] =
         tree_.EraseRange(entries.directory, entries.range, max_count,
                          [&](const EntryKey& key, const StoredEntry& entry) {
                            if (entry.delegated) return;
                            directory_cache_.Invalidate(key);
-                           stack.push_back({entry.children_key});
+                           stack.push_back({{entry.children_key}, entries.owner});
                          });
     cost += erased_count;
     if (is_finished) stack.erase(stack.begin() + static_cast<ptrdiff_t>(index));

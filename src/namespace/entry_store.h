@@ -16,6 +16,10 @@ struct EntryRange {
   HashRange range;
 };
 
+struct GarbageRange : EntryRange {
+  EntryId owner = 0;  // The directory of its former partition, if that has a quota. Not persistent.
+};
+
 enum class GarbageKind : uint8_t {
   kReleased,  // The last copy of its files, whose locations go to the garbage queue.
   kRemoved,   // A copy that owns no location. Its directory keys are never used again.
@@ -47,7 +51,7 @@ class EntryStore {
   void Erase(const EntryKey& key);
 
   // Schedules unreachable entries for Reclaim.
-  void AddGarbage(GarbageKind kind, const EntryRange& entries);
+  void AddGarbage(GarbageKind kind, const EntryRange& entries, EntryId owner = 0);
   // Undoes AddGarbage of kMigrated `entries`. Returns false if they are not scheduled.
   bool CancelMigratedGarbage(const EntryRange& entries);
   bool HasMigratedGarbage() const { return !migrated_garbage_.empty(); }
@@ -57,7 +61,11 @@ class EntryStore {
   }
 
   // Erases up to `max_entry_count` entries of garbage, migrated garbage first.
-  void Reclaim(size_t max_entry_count);
+  // Calls `on_queued` after it has queued the locations of a range with an owner.
+  void Reclaim(
+      size_t max_entry_count,
+      absl::FunctionRef<void(EntryId owner, uint64_t first_sequence)> on_queued = [](EntryId,
+                                                                                     uint64_t) {});
 
   GarbageQueue& garbage_queue() { return garbage_queue_; }
   const GarbageQueue& garbage_queue() const { return garbage_queue_; }
@@ -86,9 +94,9 @@ class EntryStore {
 
   EntryTree tree_;
   mutable DirectoryCache directory_cache_;
-  std::vector<EntryRange> removed_garbage_;
-  std::vector<EntryRange> migrated_garbage_;
-  std::vector<EntryRange> released_garbage_;
+  std::vector<GarbageRange> removed_garbage_;
+  std::vector<GarbageRange> migrated_garbage_;
+  std::vector<GarbageRange> released_garbage_;
   GarbageQueue garbage_queue_;
 };
 

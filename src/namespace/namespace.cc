@@ -93,7 +93,7 @@ void Namespace::EraseEntry(const EntrySlot& slot) {
 
 void Namespace::DiscardChildren(Partition& partition, DirectoryKey directory, GarbageKind kind) {
   TransferUsage(tree(), {directory}, &partition, nullptr);
-  store_.AddGarbage(kind, {directory});
+  store_.AddGarbage(kind, {directory}, partition.quota ? partition.directory_id : 0);
   if (std::string* effects = CountEffect(partition)) AppendDiscardEffect(directory, *effects);
 }
 

@@ -47,6 +47,9 @@ struct Partition {
   Export outgoing;
   uint16_t nesting_bytes = 0;           // See nesting.h.
   std::optional<pb::QuotaState> quota;  // See quota.h.
+  // The changes of the usage in `quota` that this replica has applied. Not persistent.
+  uint64_t usage_increase_count = 0;
+  uint64_t usage_decrease_count = 0;
 
   static Partition FromProto(const pb::Partition& message);
   pb::Partition ToProto(ShardId shard) const;

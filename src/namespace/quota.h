@@ -28,7 +28,10 @@ inline Usage GetUsage(const EntrySlot& slot) {
 void AddUsage(pb::QuotaState& state, const Usage& change);
 
 inline void AddUsage(Partition& partition, const Usage& change) {
-  if (partition.quota) AddUsage(*partition.quota, change);
+  if (!partition.quota) return;
+  AddUsage(*partition.quota, change);
+  if (change.entry_count > 0 || change.size_bytes > 0) ++partition.usage_increase_count;
+  if (change.entry_count < 0 || change.size_bytes < 0) ++partition.usage_decrease_count;
 }
 
 void InvalidateUsage(Partition& partition);

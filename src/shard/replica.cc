@@ -27,12 +27,14 @@ namespace {
 // The components that exist while the replica leads. Destroying them cancels their work.
 struct Leader {
   Leader(const ShardContext& context, Responder& responder, ReadBarrier& read_barrier,
-         StatusResolver& resolver, const WatermarkClock& watermark_clock, LoadTracker& load,
-         const GarbageAttribution& garbage)
+         StatusResolver& resolver, const WatermarkClock& watermark_clock, LoadTracker& load)
       : conflicts(context),
         commands(context, conflicts),
         renames(context, [this](ShardId shard) { coordinator.FlushCommits(shard); }),
-        writes(context, responder, read_barrier, conflicts, renames, commands, garbage),
+        writes(context, responder, read_barrier, conflicts, renames, commands,
+               [this](std::string_view file_path) {
+                 return calls.quotas().reporter().ExceedsGarbageShare(file_path);
+               }),
         write_backlog(context, responder, writes),
         coordinator(context, commands, writes),
         boundary_merger(context, commands, coordinator),
@@ -117,7 +119,8 @@ struct Replica::Components {
     const AppliedWrite applied = ApplyWrite(state, request, header, &slot, destination);
     if (GetGarbageHeader().next_sequence() != first_sequence && applied.partition != nullptr &&
         applied.partition->quota) {
-      garbage.AddRelease(applied.partition->directory_id, first_sequence, GetGarbageHeader());
+      state.garbage_attribution.AddRelease(applied.partition->directory_id, first_sequence,
+                                           GetGarbageHeader());
     }
     if (!leader) return;
     if (destination.transaction != 0) {
@@ -138,8 +141,8 @@ struct Replica::Components {
   }
 
   void StartLeader() {
-    leader = std::make_unique<Leader>(context, responder, read_barrier, resolver, watermark_clock,
-                                      load, garbage);
+    leader =
+        std::make_unique<Leader>(context, responder, read_barrier, resolver, watermark_clock, load);
     state.name_space.SetEffectSink(
         std::bind_front(&Coordinator::GetEffectBuffer, &leader->coordinator));
   }
@@ -167,7 +170,7 @@ struct Replica::Components {
       if (is_pinned) cuts.Pin(state.last_intent_id, state);
       cuts.RecordPinResult(index, is_pinned ? state.last_intent_id : 0);
     }
-    if (command.has_garbage()) garbage.RemoveCollected(GetGarbageHeader());
+    if (command.has_garbage()) state.garbage_attribution.RemoveCollected(GetGarbageHeader());
     if (command.has_watermark_us()) watermark_clock.OnWatermarkChanged();
     if (offline_leader) return CompleteOfflineCommand(result);
     if (leader) leader->commands.OnCommandApplied(entry, std::move(result));
@@ -195,7 +198,6 @@ struct Replica::Components {
   LoadTracker load;
   SlowdownDetector slowdowns{context.metrics};
   UnansweredWriteReporter unanswered_writes{context};
-  GarbageAttribution garbage;
   CutStore cuts;
   HeapCompactor compactor;
   TrashIndex trash_index{context.loop, state.name_space};
@@ -387,7 +389,7 @@ std::unique_ptr<raft::SnapshotLoader> Replica::CreateLoader() {
   return CreateShardLoader(components_->state, [&components = *components_] {
     components.OnIntentsResolved();
     components.trash_index.Invalidate();
-    components.garbage = {};
+    components.state.garbage_attribution = {};
     components.cuts.DropAllCuts();
     int64_t& allowance_bytes = components.context.node.state_allowance_bytes;
     // The node's last measurement may lack the new state.

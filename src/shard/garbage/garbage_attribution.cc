@@ -13,6 +13,8 @@ constexpr uint64_t kBlockLocationCount = 4096;
 void GarbageAttribution::AddRelease(EntryId directory, uint64_t first,
                                     const pb::GarbageQueueHeader& queue) {
   const uint64_t end = queue.next_sequence();
+  if (!blocks_.empty()) first = std::max(first, blocks_.back().end_sequence);
+  if (first >= end) return;
   if (blocks_.empty() || first >= blocks_.back().first_sequence + kBlockLocationCount) {
     blocks_.push_back({.first_sequence = first});
   }

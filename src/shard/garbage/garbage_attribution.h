@@ -14,6 +14,7 @@ namespace ridgeway {
 class GarbageAttribution {
  public:
   // A write below `directory` has queued the sequences from `first` to the end of `queue`.
+  // Ignores those that an earlier call has attributed.
   void AddRelease(EntryId directory, uint64_t first, const pb::GarbageQueueHeader& queue);
 
   // Assumes that collectors acknowledge the oldest locations first.

@@ -19,6 +19,10 @@ pb::QuotaRestriction IntersectRestrictions(const pb::QuotaRestriction& left,
   return restriction;
 }
 
+uint8_t ShiftChangeMask(uint8_t mask, bool has_changed) {
+  return (mask & 1) << 1 | (has_changed ? 1 : 0);
+}
+
 }  // namespace
 
 QuotaAggregator::QuotaAggregator(EntryId directory_id, ShardId shard, pb::QuotaLimits limits,
@@ -32,6 +36,37 @@ QuotaAggregator::QuotaAggregator(EntryId directory_id, ShardId shard, pb::QuotaL
 
 bool QuotaAggregator::HasSilentOwner() const {
   return std::ranges::any_of(members_, [](const auto& member) { return member.second.is_silent; });
+}
+
+bool QuotaAggregator::ExceedsGarbageShare() const {
+  return std::ranges::any_of(members_, [](const auto& member) {
+    return !member.second.is_silent && member.second.reply.exceeds_garbage_share();
+  });
+}
+
+bool QuotaAggregator::IsSumAtomic() const {
+  return std::ranges::count_if(members_, [](const auto& member) {
+           return member.second.increase_mask != 0 || member.second.decrease_mask != 0;
+         }) <= 1;
+}
+
+bool QuotaAggregator::IsSumSkewed() const {
+  uint8_t increase_mask = 0;
+  uint8_t decrease_mask = 0;
+  for (const auto& [shard, member] : members_) {
+    increase_mask |= member.increase_mask;
+    decrease_mask |= member.decrease_mask;
+  }
+  return increase_mask != 0 && decrease_mask != 0 && !IsSumAtomic();
+}
+
+// After an increase, only the next round shows whether the latest sum is skewed.
+bool QuotaAggregator::IsRestrictionVerified(const pb::QuotaRestriction& restriction) const {
+  const bool has_increased = std::ranges::any_of(
+      members_, [](const auto& member) { return (member.second.increase_mask & 1) != 0; });
+  return unverified_sum_ && !IsSumSkewed() &&
+         (!has_increased ||
+          (is_exact_ && HaveSameEffect(ComputeRestriction(limits_, usage_), restriction)));
 }
 
 pb::QuotaRestriction QuotaAggregator::restriction() const {
@@ -108,7 +143,11 @@ void QuotaAggregator::FinishPoll(ShardId shard, const pb::QuotaPollReply* reply)
   member = {.reply = *reply,
             .base_checksum = member.base_checksum,
             .replied_round = round,
-            .has_transfers = reply->transfer_version() != member.reply.transfer_version()};
+            .has_transfers = reply->transfer_version() != member.reply.transfer_version(),
+            .increase_mask = ShiftChangeMask(
+                member.increase_mask, reply->increase_count() != member.reply.increase_count()),
+            .decrease_mask = ShiftChangeMask(
+                member.decrease_mask, reply->decrease_count() != member.reply.decrease_count())};
   if (member.IsEmpty()) members_.erase(shard);
 }
 
@@ -233,9 +272,9 @@ bool QuotaAggregator::UpdateRestriction(TimePoint now) {
     doubt_end_time_ = now + kConfirmationDelay;
   }
   needs_exact_sum_ = now < doubt_end_time_;
-  if (!unverified_sum_ && !HaveSameEffect(restriction, restriction_)) {
+  if (!HaveSameEffect(restriction, restriction_) && !IsRestrictionVerified(restriction)) {
     if (!unconfirmed_since_) unconfirmed_since_ = now;
-    if (now - *unconfirmed_since_ < kConfirmationDelay) return needs_exact_sum_;
+    if (now - *unconfirmed_since_ < kConfirmationDelay) return needs_exact_sum_ || unverified_sum_;
     RIDGEWAY_COVER("quota.decides_by_estimate");
   }
   return ReplaceRestriction(restriction) || needs_exact_sum_;
@@ -251,7 +290,8 @@ bool QuotaAggregator::ReplaceRestriction(const pb::QuotaRestriction& restriction
 }
 
 bool QuotaAggregator::IsSettledSince(uint64_t first_round) const {
-  return is_exact_ && exact_round_ >= std::max(first_round, restriction_round_);
+  return is_exact_ && !unconfirmed_since_ &&
+         exact_round_ >= std::max(first_round, restriction_round_);
 }
 
 }  // namespace ridgeway

@@ -14,11 +14,13 @@ namespace ridgeway {
 // the shards to poll. Does no I/O.
 //
 // The sum of a round is exact only if no transfer (see UsageReporter) was in progress from the
-// round before it to the round after it.
+// round before it to the round after it. Even then its replies are of different instants. If the
+// usage of several shards changed in that interval, the sum may never have existed. If one rose and
+// another fell, it is skewed: it may be above or below every usage that did exist.
 class QuotaAggregator {
  public:
-  // An estimate, or a sum that lacks or repeats a partition, must persist for this long before it
-  // changes the restriction. Either is normal for a moment after a split or a migration.
+  // An estimate, a skewed sum, or one that lacks or repeats a partition, must persist for this long
+  // before it changes the restriction. Each is normal for a moment.
   static constexpr Duration kConfirmationDelay = 700ms;
 
   // `shard` stores the quota, and has logged `restriction`.
@@ -27,6 +29,9 @@ class QuotaAggregator {
 
   const Usage& usage() const { return usage_; }
   bool is_exact() const { return is_exact_; }
+  // Returns true if an exact `usage` is that of one instant.
+  bool IsSumAtomic() const;
+  bool ExceedsGarbageShare() const;
   const pb::QuotaLimits& limits() const { return limits_; }
   // It is unconfirmed if the sum may repeat a partition that has left a silent shard.
   pb::QuotaRestriction restriction() const;
@@ -61,7 +66,7 @@ class QuotaAggregator {
   bool SumReplies(TimePoint now);
 
   // Returns true if the last sum was exact, and all its replies were to polls that started in
-  // `first_round` or later and had the present restriction.
+  // `first_round` or later and had the present restriction, of which no change is pending.
   bool IsSettledSince(uint64_t first_round) const;
 
  private:
@@ -71,6 +76,9 @@ class QuotaAggregator {
     uint64_t replied_round = 0;
     uint64_t pending_round = 0;  // 0 without a pending poll.
     bool has_transfers = false;  // Since its previous reply.
+    // Bit 0: since its previous reply. Bit 1: between the two replies before.
+    uint8_t increase_mask = 0;
+    uint8_t decrease_mask = 0;
     bool is_silent = false;
 
     bool IsEmpty() const { return reply.partition_count() == 0 && reply.handovers().empty(); }
@@ -82,6 +90,8 @@ class QuotaAggregator {
   };
 
   bool HasSilentOwner() const;
+  bool IsSumSkewed() const;
+  bool IsRestrictionVerified(const pb::QuotaRestriction& restriction) const;
   bool ApplyHandovers();
   void DropObsoleteReplies();
   void VerifySum(bool is_consistent);

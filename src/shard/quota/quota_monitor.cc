@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kPollTimeout = 1s;
 constexpr Duration kMaxReadTime = 2s;
+// Under steady writes on several shards, no sum is atomic, so a read waits only this long for one.
+constexpr Duration kAtomicSumTimeout = 250ms;
 constexpr Duration kEarlyRoundDelay = 20ms;
 constexpr size_t kPollsPerSlice = 8;
 // Above this, no quota starts to search all shards.
@@ -89,7 +91,7 @@ void QuotaMonitor::LogUsages(const QuotaPointer& quota, const pb::QuotaState& st
 void QuotaMonitor::ReadQuota(const Partition& partition, ShardReplyCallback respond) {
   const QuotaPointer& quota = TrackQuota(partition);
   quota->readers.push_back({partition.prefix, partition.version, quota->aggregator.round() + 1,
-                            context_.loop.Now() + kMaxReadTime, std::move(respond)});
+                            context_.loop.Now(), std::move(respond)});
   HoldsWholeSubtree(partition) ? RequestRound(quota) : RequestEarlyRound(quota->directory_id);
 }
 
@@ -155,6 +157,7 @@ void QuotaMonitor::SendPoll(const QuotaPointer& quota, const Partition& partitio
   request.mutable_quota_poll()->set_pauses_transfers(
       quota->aggregator.NeedsTransferPause(/*has_reader=*/!quota->readers.empty()));
   request.mutable_quota_poll()->set_base_checksum(quota->aggregator.GetBaseChecksum(shard));
+  request.mutable_quota_poll()->set_exceeds_garbage_share(quota->aggregator.ExceedsGarbageShare());
   ++pending_poll_count_;
   ++context_.metrics.quota_poll_count;
   caller_.Call(shard, request, kPollTimeout,
@@ -183,13 +186,14 @@ void QuotaMonitor::EvaluateReplies(PolledQuota& quota) {
       reader.first_round = quota.aggregator.round() + 1;
     }
     const bool is_settled = quota.aggregator.IsSettledSince(reader.first_round);
-    if (!is_settled && now < reader.deadline) {
+    const bool is_exact = is_settled && quota.aggregator.IsSumAtomic();
+    if (!is_exact && now < reader.start_time + (is_settled ? kAtomicSumTimeout : kMaxReadTime)) {
       quota.readers.push_back(std::move(reader));
       continue;
     }
     pb::ShardReply reply;
     *reply.mutable_quota() = DescribeQuota(*partition);
-    reply.mutable_quota()->set_is_exact(is_settled);
+    reply.mutable_quota()->set_is_exact(is_exact);
     if (is_settled) quota.aggregator.usage().CopyTo(*reply.mutable_quota()->mutable_usage());
     reader.respond(reply);
   }

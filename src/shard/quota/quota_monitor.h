@@ -37,7 +37,7 @@ class QuotaMonitor {
     std::string path;
     uint64_t partition_version = 0;  // Before `first_round`.
     uint64_t first_round = 0;
-    TimePoint deadline;
+    TimePoint start_time;
     ShardReplyCallback respond;
   };
 

@@ -11,6 +11,11 @@ namespace {
 constexpr Duration kIntentCheckInterval = 5ms;
 // Three rounds of polls fit into a pause, after the commits of the transfers in progress.
 constexpr Duration kMinTransferPause = 80ms;
+// The queued locations of a partition, and of a quota, may take these multiples of the free memory.
+constexpr uint64_t kMaxPartitionGarbageRatio = 2;
+constexpr uint64_t kMaxQuotaGarbageRatio = 4;
+// A quota that has sent no poll for this long may have been removed.
+constexpr Duration kQuotaLifetime = 2s;
 
 }  // namespace
 
@@ -27,6 +32,9 @@ void UsageReporter::HandlePoll(const pb::QuotaPoll& poll, ShardReplyCallback res
   const Duration pause = std::min(kMinTransferPause + 8 * step_latency, kMaxPrepareTimeout);
   PolledPath& polled = TrackPath(poll.path());
   polled.poll_time = now;
+  polled.quota_expiry_time = now + kQuotaLifetime;
+  polled.exceeds_garbage_share = poll.exceeds_garbage_share();
+  if (polled.exceeds_garbage_share) garbage_refusal_end_time_ = polled.quota_expiry_time;
   if (poll.pauses_transfers() && now >= polled.next_pause_time) {
     RIDGEWAY_COVER("quota.pauses_transfers");
     polled.pause_end_time = now + pause;
@@ -64,10 +72,19 @@ pb::ShardReply UsageReporter::SumPartitions(const pb::QuotaPoll& poll) {
   sum.set_is_exact(HaveRestriction(partitions, path, poll.restriction()));
   Usage usage;
   bool has_estimate = false;
+  uint64_t garbage_bytes = 0;
   partitions.VisitBelow(path, [&](const Partition& partition) {
     if (partition.quota) usage += Usage::FromProto(partition.quota->usage());
     has_estimate |= partition.quota && !partition.quota->is_exact();
     sum.set_partition_count(sum.partition_count() + 1);
+    // The counts of a partition restart when it migrates or splits, but its version then changes.
+    sum.set_increase_count(sum.increase_count() + partition.usage_increase_count +
+                           (partition.version << 32));
+    sum.set_decrease_count(sum.decrease_count() + partition.usage_decrease_count +
+                           (partition.version << 32));
+    const uint64_t queued_bytes =
+        context_.state.garbage_attribution.GetQueuedBytes(partition.directory_id);
+    if (queued_bytes > 0 && FindNearestQuota(partition) == path) garbage_bytes += queued_bytes;
     // The destination of a held partition may have received an earlier restriction.
     sum.set_is_exact(sum.is_exact() && partition.quota && partition.quota->is_exact() &&
                      !partition.outgoing.held);
@@ -75,6 +92,11 @@ pb::ShardReply UsageReporter::SumPartitions(const pb::QuotaPoll& poll) {
   });
   if (has_estimate) usage += context_.state.handovers.GetUncountedUsage(path);
   usage.CopyTo(*sum.mutable_usage());
+  // A node that is full for another reason must not stop the quota's other shards.
+  const uint64_t free_bytes = context_.node.memory_budget.eventual_growth_bytes;
+  sum.set_exceeds_garbage_share(free_bytes > 0 &&
+                                garbage_bytes > kMaxQuotaGarbageRatio * free_bytes &&
+                                garbage_bytes > context_.state.GetBytes() / 8);
   context_.state.handovers.AddHandovers(poll, context_.state.intents, sum);
   context_.state.intents.VisitLocks(
       path, LockScope::kSubtree, [&](const pb::Intent& intent, std::string_view) {
@@ -88,6 +110,32 @@ pb::ShardReply UsageReporter::SumPartitions(const pb::QuotaPoll& poll) {
   version += sum.has_transferred_usage() ? 2 : 0;
   sum.set_transfer_version(sum.has_transferred_usage() ? version - 1 : version);
   return reply;
+}
+
+// Returns an empty path if this leader knows no quota at or above `partition`.
+std::string_view UsageReporter::FindNearestQuota(const Partition& partition) const {
+  if (partition.HasQuotaLimits()) return partition.prefix;
+  for (std::string_view path = partition.prefix;; path = GetParentPath(path)) {
+    const auto polled = paths_.find(path);
+    if (polled != paths_.end() && context_.loop.Now() < polled->second.quota_expiry_time)
+      return path;
+    if (IsRootPath(path)) return {};
+  }
+}
+
+bool UsageReporter::ExceedsGarbageShare(std::string_view file_path) const {
+  const GarbageAttribution& garbage = context_.state.garbage_attribution;
+  const bool has_refusing_quota = context_.loop.Now() < garbage_refusal_end_time_;
+  if (garbage.empty() && !has_refusing_quota) return false;
+  const Namespace& name_space = context_.state.name_space;
+  const Resolution parent = name_space.Resolve(GetEntryRouteKey(name_space.hash_seed(), file_path));
+  if (!parent.found() || !parent.partition->quota) return false;
+  if (has_refusing_quota && !IsTrashPath(file_path)) {
+    const auto polled = paths_.find(FindNearestQuota(*parent.partition));
+    if (polled != paths_.end() && polled->second.exceeds_garbage_share) return true;
+  }
+  return garbage.GetQueuedBytes(parent.partition->directory_id) >
+         kMaxPartitionGarbageRatio * context_.node.memory_budget.eventual_growth_bytes;
 }
 
 void UsageReporter::VisitTransferQuotas(const pb::DestinationIntent& destination,

@@ -29,6 +29,10 @@ class UsageReporter {
   // Call this when `destination` is prepared.
   void RecordTransfer(const pb::DestinationIntent& destination);
 
+  // Returns true if the partition of `file_path`, or its nearest quota on any shard, has queued too
+  // many locations. `file_path` is not the root.
+  bool ExceedsGarbageShare(std::string_view file_path) const;
+
   // Removes the quota states that no quota needs.
   void RemoveExpiredStates();
 
@@ -38,6 +42,8 @@ class UsageReporter {
     uint64_t transfer_version = 0;
     TimePoint pause_end_time;
     TimePoint next_pause_time;
+    TimePoint quota_expiry_time;
+    bool exceeds_garbage_share = false;
   };
 
   PolledPath& TrackPath(std::string_view path);
@@ -47,12 +53,14 @@ class UsageReporter {
                       ShardReplyCallback respond);
   pb::ShardReply SumPartitions(const pb::QuotaPoll& poll);
   bool HasPolledAncestor(const Partition& partition);
+  std::string_view FindNearestQuota(const Partition& partition) const;
 
   const ShardContext& context_;
   CommandRunner& commands_;
   UsageCounter& counter_;
   std::map<std::string, PolledPath, std::less<>> paths_;
   TimePoint expiry_check_time_;
+  TimePoint garbage_refusal_end_time_;  // The latest of all quotas.
   CallbackGuard guard_;
 };
 

@@ -31,8 +31,6 @@ constexpr size_t kMaxBulkBytes = 1 << 20;
 // The retry table keeps a client until its newest write is old, so that time must be plausible.
 constexpr std::chrono::microseconds kMaxClockLead = 24h;
 constexpr Duration kUnreservedRemovalInterval = 50ms;
-// The queued locations of a partition with a quota may take this multiple of the free memory.
-constexpr uint64_t kMaxGarbageToFreeRatio = 2;
 constexpr std::string_view kGarbageShareMessage =
     "the directory has a quota, and the locations that it has released take too much of the "
     "memory until a collector frees them";
@@ -74,12 +72,12 @@ size_t RetainRequest(PendingWrite& write, std::string_view encoded) {
 WriteService::WriteService(const ShardContext& context, Responder& responder,
                            ReadBarrier& read_barrier, ConflictQueue& conflicts,
                            OptimisticRenames& renames, CommandRunner& commands,
-                           const GarbageAttribution& garbage)
+                           std::function<bool(std::string_view)> exceeds_garbage_share)
     : context_(context),
       responder_(responder),
       conflicts_(conflicts),
       renames_(renames),
-      garbage_(garbage),
+      exceeds_garbage_share_(std::move(exceeds_garbage_share)),
       rename_probe_(context, read_barrier, conflicts, participants_),
       releases_(context.loop, commands),
       window_(context.loop),
@@ -283,17 +281,9 @@ void WriteService::StartWrite(PendingWrite& write, std::string_view encoded) {
 
 // Each new location may end in the garbage queue, which the limits of a quota do not count.
 bool WriteService::ExceedsGarbageShare(const Request& request) const {
-  if (garbage_.empty() || RefusesGrowth(context_.node) ||
-      (request.operation != Operation::kCreate && request.operation != Operation::kUpdate) ||
-      request.locations.empty() || IsRootPath(request.path)) {
-    return false;
-  }
-  const Namespace& name_space = context_.state.name_space;
-  const Resolution parent =
-      name_space.Resolve(GetEntryRouteKey(name_space.hash_seed(), request.path));
-  return parent.found() && parent.partition->quota &&
-         garbage_.GetQueuedBytes(parent.partition->directory_id) >
-             kMaxGarbageToFreeRatio * context_.node.memory_budget.eventual_growth_bytes;
+  return (request.operation == Operation::kCreate || request.operation == Operation::kUpdate) &&
+         !request.locations.empty() && !IsRootPath(request.path) && !RefusesGrowth(context_.node) &&
+         exceeds_garbage_share_(request.path);
 }
 
 // A few removals pass without a reservation, because their purge is what relieves a full node.

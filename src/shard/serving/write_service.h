@@ -11,7 +11,6 @@
 #include "shard/coordination/optimistic_renames.h"
 #include "shard/coordination/participant_monitor.h"
 #include "shard/coordination/rename_probe.h"
-#include "shard/garbage/garbage_attribution.h"
 #include "shard/serving/leader_reachability.h"
 #include "shard/serving/log_window.h"
 #include "shard/serving/pending_writes.h"
@@ -32,7 +31,7 @@ class WriteService {
  public:
   WriteService(const ShardContext& context, Responder& responder, ReadBarrier& read_barrier,
                ConflictQueue& conflicts, OptimisticRenames& renames, CommandRunner& commands,
-               const GarbageAttribution& garbage);
+               std::function<bool(std::string_view file_path)> exceeds_garbage_share);
 
   // `delay` is the time since `arrival`.
   void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
@@ -126,7 +125,7 @@ class WriteService {
   Responder& responder_;
   ConflictQueue& conflicts_;
   OptimisticRenames& renames_;
-  const GarbageAttribution& garbage_;
+  std::function<bool(std::string_view file_path)> exceeds_garbage_share_;
   ParticipantMonitor participants_{context_};
   EmptinessProbe emptiness_probe_{context_};
   RenameProbe rename_probe_;

@@ -109,7 +109,11 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
       state.name_space.RaiseIdBase(command.raise_id_base());
       break;
     case pb::ShardCommand::kReclaimEntryCount:
-      state.name_space.store().Reclaim(command.reclaim_entry_count());
+      state.name_space.store().Reclaim(
+          command.reclaim_entry_count(), [&](EntryId owner, uint64_t first_sequence) {
+            state.garbage_attribution.AddRelease(owner, first_sequence,
+                                                 state.name_space.store().garbage_queue().header());
+          });
       break;
     case pb::ShardCommand::kRaiseMaxKnownShard:
       state.max_known_shard = std::max(state.max_known_shard, command.raise_max_known_shard());

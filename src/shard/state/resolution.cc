@@ -35,16 +35,22 @@ void CommitSource(Namespace& name_space, const pb::SourceIntent& source) {
   }
 }
 
-void CommitDestination(Namespace& name_space, const pb::DestinationIntent& destination,
+void CommitDestination(ShardState& state, const pb::DestinationIntent& destination,
                        bool queues_garbage) {
+  Namespace& name_space = state.name_space;
   EntrySlot slot;
   name_space.FindEntry(destination.path(), slot);
   RIDGEWAY_CHECK(slot.parent.found());
   if (slot.exists) name_space.EraseEntry(slot);
   if (slot.exists && queues_garbage && !IsBugInjected("rename_leaks_replaced_locations")) {
     RIDGEWAY_COVER("garbage.released_by_transaction");
+    const pb::GarbageQueueHeader& queue = name_space.store().garbage_queue().header();
+    const uint64_t first_sequence = queue.next_sequence();
     name_space.store().QueueLocations(slot.entry.attributes.locations,
                                       GetMovedEntry(destination.entries()).attributes.locations);
+    if (const Partition& partition = *slot.parent.partition; partition.quota) {
+      state.garbage_attribution.AddRelease(partition.directory_id, first_sequence, queue);
+    }
   }
   name_space.ObserveVersion(destination.version_clock());
   if (destination.records_nesting()) {
@@ -94,7 +100,7 @@ void CommitIntent(ShardState& state, const pb::Intent& intent) {
                                   : name_space.store().garbage_queue().is_enabled();
   if (intent.has_source()) return CommitSource(name_space, intent.source());
   if (intent.has_destination())
-    return CommitDestination(name_space, intent.destination(), queues_garbage);
+    return CommitDestination(state, intent.destination(), queues_garbage);
   if (intent.has_staged())
     return CommitImport(state, intent.transaction().coordinator(), intent.staged());
   if (DestroysPartitions(&intent))

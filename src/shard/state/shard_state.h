@@ -6,6 +6,7 @@
 #include "namespace/operations/write_executor.h"
 #include "namespace/repartition.h"
 #include "protocol/shard.pb.h"
+#include "shard/garbage/garbage_attribution.h"
 #include "shard/state/fence_table.h"
 #include "shard/state/handover_log.h"
 #include "shard/state/intent_table.h"
@@ -50,6 +51,7 @@ struct ShardState {
   FenceTable fences;
   IntentTable intents;
   HandoverLog handovers;
+  GarbageAttribution garbage_attribution;
   std::map<uint64_t, pb::Transaction> transactions;  // Those that this shard coordinates.
   uint64_t last_intent_id = 0;
   uint64_t last_transaction_number = 0;

@@ -21,6 +21,18 @@ void RenameBackAndForth(AsyncClient& client, const std::string& path, const std:
   });
 }
 
+// Creates and deletes a file of 1,000 bytes at each of the two paths in turn.
+void CreateAndDelete(AsyncClient& client, const std::string& path, const std::string& other_path,
+                     const bool& is_stopped, const std::function<void(ErrorCode)>& done) {
+  client.Create(path, {.size = 1000}, [=, &client, &is_stopped](const auto& created) {
+    if (!created.ok()) return done(created.code());
+    client.Delete(path, {}, [=, &client, &is_stopped](const auto& deleted) {
+      if (!deleted.ok() || is_stopped) return done(deleted.code());
+      CreateAndDelete(client, /*path=*/other_path, /*other_path=*/path, is_stopped, done);
+    });
+  });
+}
+
 class QuotaTest : public testing::Test {
  protected:
   // /team has 4 entries, on the shards 1 to 3.
@@ -355,6 +367,45 @@ TEST_F(QuotaTest, RenamesWithinTheQuotaNeitherChangeItsUsageNorLiftItsLimit) {
   for (const Future& renamer : renamers) EXPECT_EQ(test_.Wait(renamer), kOk);
 }
 
+TEST_F(QuotaTest, WritesBetweenTwoRepliesFalsifyNeitherTheUsageNorTheRestriction) {
+  ASSERT_EQ(SetQuota("/team", {.size_bytes = 1500}), kOk);
+  test_.Create("/other/empty");
+  for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+    DiskConditions& disk = test_.cluster().GetMachine(index).GetDisk().GetConditions();
+    disk.min_latency = disk.max_latency = 20us;
+  }
+  test_.simulator().GetNetwork().GetConditions() = {10us, 50us};
+  bool is_stopped = false;
+  // The intents of these renames delay the replies of shard 3.
+  const Future renamer = test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
+    RenameBackAndForth(client, "/other/empty", "/team/b/c/empty", is_stopped, done);
+  });
+  const Future writer = test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
+    CreateAndDelete(client, "/team/a/file", "/team/b/c/file", is_stopped, done);
+  });
+  for (int round = 0; round < 100 && !HasFailure(); ++round) {
+    const Quota quota = GetQuota("/team").value_or(Quota());
+    EXPECT_TRUE(!quota.is_exact || quota.size_bytes <= 1000);
+  }
+  is_stopped = true;
+  EXPECT_EQ(test_.Wait(renamer), kOk);
+  EXPECT_EQ(test_.Wait(writer), kOk);
+  EXPECT_TRUE(GetQuota("/team").value_or(Quota()).is_exact);
+}
+
+TEST_F(QuotaTest, IsEnforcedDuringCreatesAndDeletesOnTwoShards) {
+  ASSERT_EQ(SetQuota("/team", {.size_bytes = 5000}), kOk);
+  bool is_stopped = false;
+  const Future writer = test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
+    CreateAndDelete(client, "/team/a/file", "/team/b/c/file", is_stopped, done);
+  });
+  ASSERT_EQ(Create("/team/a/large", 5000), kOk);
+  WaitForEnforcement();
+  EXPECT_EQ(*writer, kQuotaExceeded);
+  is_stopped = true;
+  test_.Wait(writer);
+}
+
 TEST_F(QuotaTest, ExactUsageIsCorrectDuringRenamesOnASlowNetwork) {
   test_.CreateFiles("/team/a", 8);
   ASSERT_EQ(SetQuota("/team", {.entry_count = 12}), kOk);
@@ -461,9 +512,9 @@ INSTANTIATE_TEST_SUITE_P(SourceOrDestination, QuotaHandoverTest,
                          testing::Combine(testing::Values(2, 5), testing::Bool(),
                                           testing::Values(60, 600)));
 
-// The source of a migration to shard 5, and the silent shard. Shard 1 stores the quota.
+// The parameter is the silent shard of a migration from shard 2 to shard 5.
 class QuotaRestartTest : public QuotaTest,
-                         public testing::WithParamInterface<std::pair<ShardId, ShardId>> {
+                         public testing::WithParamInterface<ShardId> {
  protected:
   QuotaRestartTest()
       : QuotaTest([](size_t, NodeOptions& options) {
@@ -473,8 +524,8 @@ class QuotaRestartTest : public QuotaTest,
 };
 
 TEST_P(QuotaRestartTest, MovedEntriesCountOnceAfterARestartFromSnapshots) {
-  const auto [source, silent_shard] = GetParam();
-  const std::string path = source == 1 ? "/team/moved" : "/team/a/moved";
+  const ShardId silent_shard = GetParam();
+  const std::string path = "/team/a/moved";
   test_.Mkdir(path);
   test_.CreateFiles(path, 600);
   ASSERT_EQ(SetQuota("/team", {.entry_count = 606}), kOk);
@@ -482,12 +533,16 @@ TEST_P(QuotaRestartTest, MovedEntriesCountOnceAfterARestartFromSnapshots) {
   test_.StartMigrate(path, 5);
   test_.WaitForState(
       5, [](const ShardState& state) { return state.name_space.partitions().size() > 0; });
-  test_.BlockCallsTo({source, 5});
+  test_.BlockCallsTo({2, 5});
   test_.simulator().RunFor(3s);
-  for (size_t index = 0; index < Scenario::kShardCount; ++index) {
-    test_.cluster().GetMachine(index).Kill();
-  }
-  for (size_t index = 0; index < Scenario::kShardCount; ++index) test_.cluster().StartNode(index);
+  // Not all nodes: two leaders could then share one, where BlockCallsTo has no effect.
+  const ShardId restarted_shard = silent_shard == 2 ? 5 : 2;
+  std::vector<size_t> indexes;
+  VisitReplicas(test_.cluster(), [&](size_t index, raft::Group&, const Replica& replica) {
+    if (replica.state().shard() == restarted_shard) indexes.push_back(index);
+  });
+  for (const size_t index : indexes) test_.cluster().GetMachine(index).Kill();
+  for (const size_t index : indexes) test_.cluster().StartNode(index);
   test_.BlockCallsTo(silent_shard);
   test_.simulator().RunFor(8s);
 
@@ -499,7 +554,7 @@ TEST_P(QuotaRestartTest, MovedEntriesCountOnceAfterARestartFromSnapshots) {
 }
 
 INSTANTIATE_TEST_SUITE_P(SourceOrDestination, QuotaRestartTest,
-                         testing::Values(std::pair(2, 2), std::pair(2, 5), std::pair(1, 5)));
+                         testing::Values(2, 5));
 
 TEST_F(QuotaTest, ReadDoesNotFollowARenameOfItsDirectory) {
   ASSERT_EQ(SetQuota("/team", {.entry_count = 100}), kOk);

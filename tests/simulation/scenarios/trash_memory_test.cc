@@ -239,11 +239,11 @@ TEST_F(TrashMemoryTest, CreateDoesNotWaitForATreeThatCannotBePurged) {
 // Almost all memory of these trees is locations, which stay in the garbage queue for its delay.
 class DelayedGarbageTest : public TrashMemoryTest {
  protected:
-  void EnableQueue(Duration delay) {
+  void EnableQueue(Duration delay, uint64_t version = 1) {
     pb::ControlRequest request;
     pb::GarbageSettings& settings =
         *request.mutable_garbage()->mutable_command()->mutable_configure();
-    settings.set_version(1);
+    settings.set_version(version);
     settings.set_enabled(true);
     settings.set_delay_s(delay / 1s);
     ASSERT_EQ(test_.Wait(test_.StartControl(request)), kOk);
@@ -370,11 +370,50 @@ TEST_F(QuotaGarbageTest, WritesResumeAfterTheCollection) {
   EXPECT_EQ(ReplaceLocations(20), kOk);
 }
 
-// A known issue: the locations of a removed tree are queued later, without their directory.
+// The parameter is true if each rename replaces a file, and false if a delete follows it.
+class StagedGarbageTest : public QuotaGarbageTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(StagedGarbageTest, QuotaLimitsTheLocationsThatAnotherShardQueues) {
+  test_.MkdirOnShard("/team/staging", 2);
+  ASSERT_EQ(test_.Wait(test_.StartOnLoop([](AsyncClient& client, auto done) {
+    client.SetQuota("/", {.entry_count = 1000}, [done](const auto& quota) { done(quota.code()); });
+  })),
+            kOk);
+  EnableQueue(24h);
+  for (int count = 0; count < 1500; ++count) {
+    test_.simulator().RunFor(20ms);
+    if (CreateLargeFiles("/team/staging", 1) > 0) continue;
+    if (test_.Wait(test_.StartRename("/team/staging/0", "/team/file", /*replace=*/true)) != kOk)
+      break;
+    if (!GetParam()) {
+      ASSERT_EQ(test_.Wait(test_.StartDelete("/team/file")), kOk);
+    }
+  }
+  EXPECT_EQ(CreateLargeFiles("/other", 20), 0);
+  EXPECT_EQ(CreateLargeFiles("/team/staging/refused", 1), 1);
+  EnableQueue(0s, /*version=*/2);
+  RunCollector(5s);
+  EXPECT_EQ(CreateLargeFiles("/team/staging/accepted", 1), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(DeleteOrReplace, StagedGarbageTest, testing::Bool());
+
 TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfRemovedTrees) {
   EnableQueue(24h);
-  for (int count = 0; count < 200 && CreateLargeFiles("/team/tree", 8) == 0; ++count) {
+  for (int count = 0; count < 200 && CreateLargeFiles("/team/tree/nested", 7) == 0; ++count) {
     ASSERT_EQ(test_.Wait(test_.StartRemoveTree("/team/tree")), kOk);
+  }
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/other")), kOk);
+}
+
+// A known issue: a tree in the trash is in no partition with a quota.
+TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfPurgedTrees) {
+  EnableQueue(24h);
+  for (int count = 0; count < 200 && CreateLargeFiles("/team/tree", 8) == 0; ++count) {
+    TrashTree("/team/tree");
+    ASSERT_EQ(test_.Wait(test_.StartPurge(test_.ListTrash().at(0).id)), kOk);
+    test_.simulator().RunFor(500ms);
+    if (test_.Wait(test_.StartCreate(fmt::format("/probe-{}", count))) != kOk) break;
   }
   const ErrorCode create_code = test_.Wait(test_.StartCreate("/other"));
   ASSERT_THAT(create_code, testing::AnyOf(kOk, kNoSpace));
