@@ -16,7 +16,9 @@ class HandoverLog {
  public:
   using RecordList = google::protobuf::RepeatedPtrField<pb::HandoverRecord>;
   RecordList SaveRecords() const { return {records_.begin(), records_.end()}; }
-  void RestoreRecords(const RecordList& records) { records_.assign(records.begin(), records.end()); }
+  void RestoreRecords(const RecordList& records) {
+    records_.assign(records.begin(), records.end());
+  }
 
   // `counted_usage` replaces the usage of `partition` if that is an estimate.
   void RecordHandover(const Partition& partition, ShardId source, ShardId destination,

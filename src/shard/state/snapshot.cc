@@ -34,7 +34,8 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
 
   Result<bool> ReadBlock(std::string& block) override {
     block.clear();
-    if (metadata_offset_ == 0 && (!image_.metadata.SerializeToString(&encoded_metadata_) || !handover_metadata_.AppendToString(&encoded_metadata_))) {
+    if (metadata_offset_ == 0 && (!image_.metadata.SerializeToString(&encoded_metadata_) ||
+                                  !handover_metadata_.AppendToString(&encoded_metadata_))) {
       return Status(
           ErrorCode::kNoSpace,
           fmt::format("the partitions and transactions of shard {} exceed the limit of 2 GiB",
