@@ -11,5 +11,4 @@ Taking the controller's last report instead was rejected, since `status` would t
 
 **Test.** `BrokenLinkTest`. **Cost.** `status` takes 100 ms longer while a killed node is still recorded as up.
 
-**Expected failure.** `test_backup_does_not_wait_for_a_replica_without_its_leader` breaks one link with incompatible authority keys. With
-`--timeout 3`, each of five backups of an empty namespace took 3.3 s.
+A backup then still took its whole timeout, which is [a bug of its own](bug-backup-waits-for-cut-off-replica.md).

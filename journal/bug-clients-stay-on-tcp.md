@@ -9,6 +9,5 @@ evicting them.
 
 **Test.** `ClientReturnsFromTcpWithoutAHandshakeOnceDatagramsPass`.
 
-**Not fixed.** While UDP stays blocked, more clients than connections still evict each other. And the handshakes of a mass restart are still uneven (the tester
-counted 6,855 to 10,592 for each node), probably because clients that start together all select the node that answers first. `KnownHandshakeIssueTest` shows that selection. No fix
-was tried, since the machine had no idle cores to judge one.
+**Not fixed.** While UDP stays blocked, more clients than connections still evict each other. No test shows that.
+The uneven handshakes of a mass restart are [a bug of their own](bug-uneven-handshakes.md).

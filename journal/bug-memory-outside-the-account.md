@@ -14,7 +14,9 @@ Found by the overload tester, a model.
 `tests/simulation/scenarios/memory_limit_test.cc` and `tests/cluster/test_wide_directory_memory.py`.
 
 The tester's script for the restart removes its trees to the trash, and waits for a purge by size, which no longer happens. With permanent
-removals it peaks at 195 of 256 MiB.
+removals it peaks at 195 of 256 MiB. A reviewer, a model that wrote neither fix, confirmed that [the trash's fix](bug-trash-purged-with-free-memory.md) rightly stops
+that set-up: the tree stays in the trash on nodes at 179 of 256 MiB. With an added `purge_trash`, the script peaks at 191 MiB, and at 353 MiB with 95d95ac.
+`RestartDoesNotLoadARemovedTree` tests the case.
 
 ## The second fix
 

@@ -94,3 +94,26 @@ Reviewed by a model that wrote neither change, by reading.
 - f12804f4: no assertion changed. The trigger of `test_verify.py` no longer accepts a crash of `export`. Two triggers of `test_bench_run.py` now accept
   status 1, which a rename causes, and lose an incidental check for repeated paths.
 - 8b59a8c2: as strict. The timeout is 900 s again, and seeds 1 to 800 still run under the sanitizers. Only the count of their branches does not.
+
+## Changes since 7b1cf93
+
+A further reviewer, a model that wrote none of these changes, read every changed or removed line in `tests/`, `scripts/` and `.ci/` up to 05d4d919.
+`bench/` has none.
+
+| Change | Verdict |
+| --- | --- |
+| A proposed second control for P5, on the cores of the observed leader and a follower | **Rejected: it hides a fault,** as that of 90c63ef did. With the flood aimed at the observed shard itself, two of four runs exceeded the factor of 2. Both turned from "VIOLATED" into "host stalled", which exits with 0 *(run)* |
+| 8ff7b43b: a transaction that ends with an open fsspec file raises, where a test expected it to store the file | The new tests are as strict, and nothing is lost silently. But **a program of 95d95ac breaks:** `pickle.dump(value, fs.open(path, "wb"))` in a transaction stored its file, and now gets `EBUSY` *(run)*. The changelog has the step |
+| fc9cf6e8: the mark `garbage.share_exceeded` has a prefix that the seeds need not reach | An exemption of a new mark, so no earlier check is lost. `QuotaGarbageTest` asserts that refusal, but no seed runs it under faults |
+| `replica_reads.py` starves the replicas of CPU time | Accepted: it makes relays answer, and no check changed |
+| `linearizability.py` selects the mutations once | Equivalent |
+| `MigrationMovesANewNestedPartition` passes the destination's listing through its filter | Stricter: it runs the command's code, and asserts the missing route and the final owner. The filter ends before the nested migration, so only the listing runs on a lagging node |
+| `FiveVoterRollbackTest` expects a skip of terms, instead of a leader that keeps its term | Follows the fix. It dropped the witness with a later term and a compacted log, which 3e4e9c87 tests again |
+| `VoteFloorFromTheLeaderDoesNotHideAVoterFromItsRecovery` has four voters | As strict: it still fails if the floor names only the leader *(run)* |
+| `test_only_one_process_keeps_a_node_id` is replaced | Accepted: its successors check for a second majority. That a process exits beside a running one is now asserted only in the simulator |
+| `trash_memory_test.cc`, `blocked_client_test.cc` | Stricter, with the same limits. The cases that stay open have their own expected failures |
+| `test_memory_limit.py` | Only a new test. The product changed when it failed, and its limit did not |
+| 31e55af6 made the restore without file handles an expected failure | 312e0b75 made it an ordinary test again. Its price, `chown`, is an expected failure |
+| On the simulated disk, each write marks a file as the original | Follows the product and the kernel, and `test_fuse_data_directory.py` uses a real file system |
+
+The other changes add cases, follow interfaces, or turn expected failures into ordinary tests with the same or stricter assertions.
