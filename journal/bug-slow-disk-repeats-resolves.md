@@ -10,4 +10,4 @@
 
 **Cost.** About 33 pending updates on a shard whose parents are silent.
 
-**Open lead.** `StaleRouteRemover` also waits only 1 s for a commit. It runs only while a shard is down.
+**The same mistake.** `StaleRouteRemover` waited 1 s, so a failed shard blocked its former path until it returned. It now waits 10 s (`StaleRouteTest.FormerPathIsUsableWithSlowDisks`).

@@ -13,7 +13,7 @@ namespace {
 // Exceeds an election, and the time until a new leader of the controller has the reports.
 constexpr int kOutageIntervalCount = 8;
 constexpr size_t kRoutesPerShardAndInterval = 32;
-constexpr Duration kCallTimeout = 1s;
+constexpr Duration kCallTimeout = 10s;  // Outlasts a commit on a slow disk.
 
 }  // namespace
 

@@ -37,5 +37,27 @@ TEST_F(StaleRouteTest, FailedShardDoesNotHideThePathsThatItHasGivenUp) {
   EXPECT_THAT(Walk("/renamed"), testing::ElementsAre("/renamed/nested"));
 }
 
+TEST_F(StaleRouteTest, FormerPathIsUsableWithSlowDisks) {
+  WaitUntilQuiescent();
+  BlockCallsTo(kControllerGroup);
+  Rename("/lost", "/renamed");
+  for (const size_t index : lost_indexes_) cluster().GetMachine(index).Kill();
+  UnblockCalls();
+  for (size_t index = 0; index < cluster().GetNodeCount(); ++index) {
+    DiskConditions& conditions = cluster().GetMachine(index).GetDisk().GetConditions();
+    conditions.min_latency = conditions.max_latency = 1200ms;
+  }
+  simulator().RunFor(40s);
+  ReplaceClient(20s);
+  Mkdir("/lost");
+  Create("/lost/file");
+
+  for (size_t index = 0; index < cluster().GetNodeCount(); ++index) {
+    cluster().GetMachine(index).GetDisk().GetConditions() = {};
+  }
+  for (const size_t index : lost_indexes_) cluster().StartNode(index);
+  simulator().RunFor(5s);
+}
+
 }  // namespace
 }  // namespace ridgeway::simulation
