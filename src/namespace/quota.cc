@@ -110,7 +110,7 @@ void SetRestriction(pb::QuotaState& state, std::string_view path,
   const auto found =
       std::ranges::find(restrictions, path.size(), &pb::QuotaRestriction::path_bytes);
   if (found != restrictions.end()) restrictions.erase(found);
-  if (!IsRestrictive(restriction)) return;
+  if (!IsRestrictive(restriction) && !restriction.has_limits()) return;
   pb::QuotaRestriction& added = *restrictions.Add();
   added = restriction;
   added.set_path_bytes(path.size());
@@ -120,8 +120,10 @@ bool HaveRestriction(const PartitionTable& partitions, std::string_view path,
                      const pb::QuotaRestriction& restriction) {
   bool is_equal = true;
   partitions.VisitBelow(path, [&](const Partition& partition) {
-    is_equal &=
-        partition.quota && HaveSameEffect(GetRestriction(*partition.quota, path), restriction);
+    const auto stored =
+        partition.quota ? GetRestriction(*partition.quota, path) : pb::QuotaRestriction();
+    is_equal &= partition.quota && HaveSameEffect(stored, restriction) &&
+                stored.limits().SerializeAsString() == restriction.limits().SerializeAsString();
   });
   return is_equal;
 }

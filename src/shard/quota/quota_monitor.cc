@@ -14,6 +14,16 @@ constexpr size_t kPollsPerSlice = 8;
 // Above this, no quota starts to search all shards.
 constexpr size_t kMaxPendingPollCount = 4096;
 
+pb::QuotaRestriction MakeRestriction(const QuotaAggregator& aggregator,
+                                     const Partition& partition) {
+  pb::QuotaRestriction restriction = aggregator.restriction();
+  restriction.clear_limits();
+  if (HasLimit(aggregator.limits()) && !HoldsWholeSubtree(partition)) {
+    *restriction.mutable_limits() = aggregator.limits();
+  }
+  return restriction;
+}
+
 }  // namespace
 
 QuotaMonitor::QuotaMonitor(const ShardContext& context, CommandRunner& commands)
@@ -45,6 +55,10 @@ const QuotaMonitor::QuotaPointer& QuotaMonitor::TrackQuota(const Partition& part
     quota->aggregator.SetLimits(state.limits());
   }
   return quota;
+}
+
+pb::QuotaRestriction QuotaMonitor::GetRestriction(const Partition& partition) {
+  return MakeRestriction(TrackQuota(partition)->aggregator, partition);
 }
 
 void QuotaMonitor::StartRounds() {
@@ -153,11 +167,14 @@ bool QuotaMonitor::RunSlice() {
 void QuotaMonitor::SendPoll(const QuotaPointer& quota, const Partition& partition, ShardId shard) {
   pb::ShardRequest request;
   request.mutable_quota_poll()->set_path(partition.prefix);
-  *request.mutable_quota_poll()->mutable_restriction() = quota->aggregator.restriction();
+  *request.mutable_quota_poll()->mutable_restriction() =
+      MakeRestriction(quota->aggregator, partition);
   request.mutable_quota_poll()->set_pauses_transfers(
       quota->aggregator.NeedsTransferPause(/*has_reader=*/!quota->readers.empty()));
   request.mutable_quota_poll()->set_base_checksum(quota->aggregator.GetBaseChecksum(shard));
   request.mutable_quota_poll()->set_exceeds_garbage_share(quota->aggregator.ExceedsGarbageShare());
+  quota->aggregator.GetOtherShardsUsage(shard).CopyTo(
+      *request.mutable_quota_poll()->mutable_other_shards_usage());
   ++pending_poll_count_;
   ++context_.metrics.quota_poll_count;
   caller_.Call(shard, request, kPollTimeout,

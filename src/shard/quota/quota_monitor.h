@@ -25,9 +25,7 @@ class QuotaMonitor {
   void ReadQuota(const Partition& partition, ShardReplyCallback respond);
 
   // `partition` has limits.
-  pb::QuotaRestriction GetRestriction(const Partition& partition) {
-    return TrackQuota(partition)->aggregator.restriction();
-  }
+  pb::QuotaRestriction GetRestriction(const Partition& partition);
 
   // With the usage of the last round.
   pb::Quota DescribeQuota(const Partition& partition) const;

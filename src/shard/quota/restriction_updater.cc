@@ -22,12 +22,16 @@ pb::ShardCommand MakeRestrictionCommand(const PartitionTable& partitions, const 
   return command;
 }
 
-bool HasConfirmedRestriction(const PartitionTable& partitions, const std::string& path) {
+// Returns true if the unconfirmed restriction `estimate` would change a partition below `path`.
+bool ChangesRestriction(const PartitionTable& partitions, const std::string& path,
+                        const pb::QuotaRestriction& estimate) {
   bool is_found = false;
   partitions.VisitBelow(path, [&](const Partition& partition) {
     if (!partition.quota) return;
     const pb::QuotaRestriction restriction = GetRestriction(*partition.quota, path);
-    is_found |= IsRestrictive(restriction) && !restriction.is_unconfirmed();
+    pb::QuotaRestriction merged = restriction;
+    merged.MergeFrom(estimate);
+    is_found |= IsRestrictive(merged) && !HaveSameEffect(merged, restriction);
   });
   return is_found;
 }
@@ -37,6 +41,7 @@ bool HasConfirmedRestriction(const PartitionTable& partitions, const std::string
 void RestrictionUpdater::HandlePoll(const pb::QuotaPoll& poll, Task done) {
   QuotaContact& contact = contacts_[poll.path()];
   contact.time = context_.loop.Now();
+  contact.other_shards_usage = poll.other_shards_usage();
   if (contact.is_updating) {  // Its answer may be older than this poll.
     contact.on_updated = [this, poll, done = std::move(done)]() mutable {
       HandlePoll(poll, std::move(done));
@@ -68,6 +73,19 @@ void RestrictionUpdater::QuerySilentQuotas() {
   std::erase_if(contacts_, is_silent);
 }
 
+pb::QuotaRestriction RestrictionUpdater::EstimateRestriction(const std::string& path) const {
+  Usage usage = Usage::FromProto(contacts_.at(path).other_shards_usage);
+  pb::QuotaLimits limits;
+  context_.state.name_space.partitions().VisitBelow(path, [&](const Partition& partition) {
+    if (!partition.quota) return;
+    usage += Usage::FromProto(partition.quota->usage());
+    limits.MergeFrom(GetRestriction(*partition.quota, path).limits());
+  });
+  pb::QuotaRestriction restriction = ComputeRestriction(limits, usage);
+  restriction.set_is_unconfirmed(true);
+  return restriction;
+}
+
 void RestrictionUpdater::QueryOwner(const std::string& path) {
   contacts_.at(path).is_updating = true;
   const PartitionTable& partitions = context_.state.name_space.partitions();
@@ -82,10 +100,12 @@ void RestrictionUpdater::QueryOwner(const std::string& path) {
     if (reply.outcome() == pb::ShardReply::OK || reply.outcome() == pb::ShardReply::FAILED) {
       restriction = reply.quota().restriction();
       if (!HaveRestriction(partitions, path, restriction)) return LogRestriction(command);
-    } else if (reply.timed_out() && HasConfirmedRestriction(partitions, path)) {
-      RIDGEWAY_COVER("quota.restriction_unconfirmed");
-      restriction.set_is_unconfirmed(true);
-      return LogRestriction(command);
+    } else if (reply.timed_out()) {
+      restriction = EstimateRestriction(path);
+      if (ChangesRestriction(partitions, path, restriction)) {
+        RIDGEWAY_COVER("quota.restriction_unconfirmed");
+        return LogRestriction(command);
+      }
     }
     FinishUpdate(path);
   };
@@ -99,7 +119,10 @@ void RestrictionUpdater::LogRestriction(const pb::ShardCommand& command) {
 }
 
 void RestrictionUpdater::FinishUpdate(const std::string& path) {
-  Task on_updated = std::exchange(contacts_.at(path), {context_.loop.Now()}).on_updated;
+  QuotaContact& contact = contacts_.at(path);
+  contact.time = context_.loop.Now();
+  contact.is_updating = false;
+  Task on_updated = std::exchange(contact.on_updated, nullptr);
   if (on_updated) on_updated();
 }
 

@@ -9,6 +9,7 @@ namespace ridgeway {
 
 // Keeps the restrictions of this shard's partitions equal to those of their quotas. It logs only
 // what the quota's present leader has answered, since a poll may be late or from a deposed leader.
+// While that leader is silent, it adds an unconfirmed restriction at the last known limits.
 class RestrictionUpdater {
  public:
   // After this long without a poll, the shard asks the quota's owner by itself.
@@ -30,8 +31,10 @@ class RestrictionUpdater {
     TimePoint time;  // Of the last poll or query.
     bool is_updating = false;
     Task on_updated;
+    pb::Usage other_shards_usage;  // From the last poll.
   };
 
+  pb::QuotaRestriction EstimateRestriction(const std::string& path) const;
   void QueryOwner(const std::string& path);
   void LogRestriction(const pb::ShardCommand& command);
   void FinishUpdate(const std::string& path);

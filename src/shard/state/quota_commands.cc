@@ -86,9 +86,11 @@ CommandResult ApplyStampedLimits(ShardState& state, const pb::QuotaRequest& requ
 void ApplyPoll(Namespace& name_space, const pb::QuotaPoll& poll) {
   const auto update_partition = [&](Partition& partition) {
     if (!partition.quota) name_space.AddQuotaState(partition);
-    pb::QuotaRestriction restriction = poll.restriction();
-    if (restriction.is_unconfirmed())
-      restriction.MergeFrom(GetRestriction(*partition.quota, poll.path()));
+    pb::QuotaRestriction restriction;
+    if (poll.restriction().is_unconfirmed()) {
+      restriction = GetRestriction(*partition.quota, poll.path());
+    }
+    restriction.MergeFrom(poll.restriction());
     SetRestriction(*partition.quota, poll.path(), restriction);
   };
   if (poll.partitions().empty()) name_space.partitions().VisitBelow(poll.path(), update_partition);

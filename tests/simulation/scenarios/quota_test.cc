@@ -2,6 +2,7 @@
 // usage of every partition with its entries.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "shard/quota/usage_reporter.h"
 #include "simulation/scenarios/scenario.h"
@@ -304,6 +305,44 @@ TEST_F(QuotaTest, GrowthIsRefusedAsRetryableWhileTheOwnerOfAFullQuotaIsSilent) {
   ExpectRefusals();
 }
 
+// Shard 1 stores the quota of /team, which has room for two more entries, and is cut off.
+class SilentQuotaOwnerTest : public QuotaTest {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(SetQuota("/team", {.entry_count = 6}), kOk);
+    test_.BlockCallsTo({1, 2});
+  }
+  void TearDown() override { test_.UnblockCalls(); }
+
+  ErrorCode FillQuotaAndCreate() {
+    test_.CreateFiles("/team/a", 2);
+    test_.simulator().RunFor(4s);
+    return Create("/team/a/excess");
+  }
+};
+
+TEST_F(SilentQuotaOwnerTest, OtherShardStopsAtTheLastKnownLimit) {
+  test_.simulator().RunFor(2 * UsageReporter::kPollExpiry);
+  EXPECT_EQ(FillQuotaAndCreate(), kUnavailable);
+  ASSERT_EQ(test_.Wait(test_.StartDelete("/team/a/f")), kOk);
+  test_.UnblockCalls();
+  test_.simulator().RunFor(4s);
+  EXPECT_EQ(Create("/team/a/f"), kOk);
+}
+
+// A known issue: only the former leader knew the other shards' usage.
+TEST_F(SilentQuotaOwnerTest, NewLeaderOfOtherShardStopsAtTheLimit) {
+  const size_t leader_index = test_.GetLeaderIndex(2);
+  test_.cluster().GetMachine(leader_index).Kill();
+  const ErrorCode create_code = FillQuotaAndCreate();
+  ASSERT_TRUE(create_code == kOk || create_code == kUnavailable);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, kUnavailable), "create_code");
+  test_.Mkdir("/team/a/b/c");
+  test_.simulator().RunFor(4s);
+  EXPECT_EQ(Create("/team/a/refused"), kUnavailable);
+  test_.cluster().StartNode(leader_index);
+}
+
 TEST_F(QuotaTest, LatePollDoesNotReviveAClearedRestriction) {
   ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
   ASSERT_EQ(ClearQuota("/team"), kOk);
@@ -513,8 +552,7 @@ INSTANTIATE_TEST_SUITE_P(SourceOrDestination, QuotaHandoverTest,
                                           testing::Values(60, 600)));
 
 // The parameter is the silent shard of a migration from shard 2 to shard 5.
-class QuotaRestartTest : public QuotaTest,
-                         public testing::WithParamInterface<ShardId> {
+class QuotaRestartTest : public QuotaTest, public testing::WithParamInterface<ShardId> {
  protected:
   QuotaRestartTest()
       : QuotaTest([](size_t, NodeOptions& options) {
@@ -553,8 +591,7 @@ TEST_P(QuotaRestartTest, MovedEntriesCountOnceAfterARestartFromSnapshots) {
   test_.UnblockCalls();
 }
 
-INSTANTIATE_TEST_SUITE_P(SourceOrDestination, QuotaRestartTest,
-                         testing::Values(2, 5));
+INSTANTIATE_TEST_SUITE_P(SourceOrDestination, QuotaRestartTest, testing::Values(2, 5));
 
 TEST_F(QuotaTest, ReadDoesNotFollowARenameOfItsDirectory) {
   ASSERT_EQ(SetQuota("/team", {.entry_count = 100}), kOk);
