@@ -15,3 +15,7 @@ finalizer of `ZipFileSystem`, which drops exceptions.
 
 **Open,** as an expected failure: the members of `fsspec.open_files` share an archive, and no block is known to be the last. A finalizer still
 stores that archive, and only prints an error.
+
+**A wrong first version** relied on `OpenFile.close` alone. A tester of the fix, a model, showed that it ignored the block of
+`OpenFile.open()`: it lost a complete archive, and stored a failed one. The writes of the member's `close` count again, unless a finalizer
+makes them. Without `OpenFile.close`, a finalizer stores that archive too. Test: `test_opened_member_of_a_chained_zip_url_decides_on_the_archive`.

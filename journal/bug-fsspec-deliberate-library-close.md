@@ -11,3 +11,6 @@ Found by the client tester, a model.
 **Test.** `test_context_manager_of_the_program_can_close_a_parquet_writer`.
 
 **Cost.** To discard the file, such an `__exit__` must pass its exception to the library's `__exit__`.
+
+**A wrong first version** took a subclass's override of `close` for the program's call, and so stored the file of a failed block, as a tester
+of the fix, a model, found. Test: `test_failed_block_of_a_parquet_writer_subclass_keeps_the_file`.

@@ -6,7 +6,8 @@ Found by the connector tester, a model.
 
 **Cause.** A commit closed and stored each open file of its own thread. A wrapper skips its flush if its file is closed.
 
-**Fix.** Before it commits any file, a transaction checks that its own thread has left none open outside a `with` block. Otherwise it discards
+**Fix.** Before it commits any file, a transaction checks that its own thread, and each thread or task that has ended, has left none open outside
+a `with` block. Otherwise it discards
 all files and raises `EBUSY`. The manual of 95d95ac recommends a transaction for compressing wrappers, and `gzip.open(file)` never closes
 `file`. So a file also counts as closed if its last write came from the `close` of a compressor or an archive writer that holds it directly.
 

@@ -17,3 +17,7 @@ fork or a failed commit.
 **Test.** Both `test_transaction_of_a_wrapper_...`.
 
 **Cost.** A patch of another package's classes. Files that a wrapper's transaction used to store at once now appear at its end.
+
+**Bugs of the first version,** from a tester of the fix, a model. One wrapper's `start_transaction` discarded the files of another; it now raises
+`EBUSY`. The local file of `filecache` joined the transaction only at its `close`, which therefore published after a rollback. It now joins at
+`open`. After a failed block or a rollback, it also removes its cached copy, which `simplecache` had served or committed.

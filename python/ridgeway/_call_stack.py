@@ -9,6 +9,7 @@ from __future__ import annotations
 import ctypes
 import dis
 import gc
+import io
 import itertools
 import sys
 import traceback
@@ -99,11 +100,24 @@ def list_fsspec_callers() -> list[CodeType]:
     return [frame.f_code for frame in _list_callers_in("fsspec")]
 
 
-def list_wrapper_exits() -> list[BaseException | None]:
-    """Returns the exception that each calling __exit__ of a library's file or writer has got."""
-    exits = [frame.f_locals
-             for frame in _list_callers_in(*_WRAPPER_PACKAGES - {"contextlib"})
-             if frame.f_code.co_name == "__exit__"]
+def list_wrapper_exits(*other_packages: str) -> list[BaseException | None]:
+    """Returns the exception that each calling __exit__ of a library's file or writer has got.
+
+    The call may pass through `other_packages`, and through a subclass's override of `close`.
+    """
+    exits = []
+    closing_object = None
+    for frame in _walk_callers():
+        name = frame.f_code.co_name
+        if _get_package(frame) in _WRAPPER_PACKAGES - {"contextlib"}:
+            if name == "__exit__":
+                exits.append(frame.f_locals)
+            elif name == "close":
+                closing_object = frame.f_locals.get("self")
+        elif _get_package(frame) not in (*other_packages, "ridgeway") and (
+                name != "close" or closing_object is None
+                or frame.f_locals.get("self") is not closing_object):
+            break
     return [next((value for value in (*variables.values(), *variables.get("args", ()))
                   if isinstance(value, BaseException)), None) for variables in exits]
 
@@ -112,20 +126,27 @@ def find_wrapper_exception() -> BaseException | None:
     return next((error for error in list_wrapper_exits() if error is not None), None)
 
 
-def find_upload_exception() -> BaseException | None:
-    """Returns the exception of the failed block whose file a caching file system uploads."""
-    callers = _list_callers_in("fsspec")
-    # The __exit__ of a text wrapper has no frame.
-    if (callers and callers[-1].f_code.co_name == "close" and (block := callers[-1].f_back)
-            and (error := _find_block_exception(block)) is not None):
-        return error
-    return find_wrapper_exception()
+def find_close_exception() -> BaseException | None:
+    """Returns the exception of the failed block whose context manager calls `close`."""
+    caller = next(_walk_callers(), None)
+    error = None if caller is None else _find_block_exception(caller)  # For an __exit__ in C.
+    return find_wrapper_exception() if error is None else error
+
+
+def is_below_finalizer() -> bool:
+    return (_native.is_thread_collecting() or sys.is_finalizing()
+            or any(b"PyObject_CallFinalizer" in symbol for symbol in _read_native_symbols()))
 
 
 def is_called_by_zip_file_system(method_name: str) -> bool:
     return any(frame.f_globals["__name__"] == "fsspec.implementations.zip"
                and frame.f_code.co_name == method_name
                for frame in _list_callers_in("fsspec", "zipfile"))
+
+
+def is_called_by_zip_member_close() -> bool:
+    return any(frame.f_code.co_name == "close" and isinstance(frame.f_locals["self"], io.IOBase)
+               for frame in _list_callers_in("zipfile"))
 
 
 def is_called_by_encoder_close(file: object) -> bool:

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import fsspec.transaction
 
+from ridgeway._cache_files import CacheFile
 from ridgeway._native import get_fork_count
 from ridgeway._writers import FileWriter
 
@@ -22,7 +23,7 @@ class _Owner(NamedTuple):
     task: asyncio.Task[object] | None
 
     def is_running(self) -> bool:
-        return self.thread.is_alive() and not (self.task and self.task.done())
+        return self.thread in threading.enumerate() and not (self.task and self.task.done())
 
 
 def _get_current_owner() -> _Owner:
@@ -38,15 +39,16 @@ def _normalize_path(path: str) -> PurePosixPath:
 
 
 class PendingFiles:
-    def __init__(self) -> None:
-        self.files: list[tuple[FileWriter, _Owner]] = []
+    def __init__(self, wrapper: object = None) -> None:
+        self.wrapper = wrapper  # The wrapping file system whose start_transaction was called.
+        self.files: list[tuple[FileWriter | CacheFile, _Owner]] = []
         self.first_file_indexes: list[int] = []  # For each open `with` block.
         # For each start_transaction inside a block: the number of open blocks, and the first file.
         self.nested_starts: list[tuple[int, int]] = []
-        self._files_by_path: dict[PurePosixPath, list[FileWriter]] = {}
+        self._files_by_path: dict[PurePosixPath, list[FileWriter | CacheFile]] = {}
         self._commits: bool | None = None  # Set at the end of the transaction.
 
-    def add_file(self, file: FileWriter, owner: _Owner | None = None) -> None:
+    def add_file(self, file: FileWriter | CacheFile, owner: _Owner | None = None) -> None:
         self.files.append((file, owner or _get_current_owner()))
         self._files_by_path.setdefault(_normalize_path(file.path), []).append(file)
         if self._commits is not None:
@@ -62,11 +64,11 @@ class PendingFiles:
             self.files.pop()[0].end_transaction(commits=False)
 
     def prepare_commit(self, transaction_owner: _Owner) -> None:
-        """Discards all files and raises if `transaction_owner` or the caller has left one open."""
+        """Discards all files and raises if one is open, unless another running owner opened it."""
         owners = (transaction_owner, _get_current_owner())
         try:
             for file, owner in list(self.files):
-                if owner in owners:
+                if owner in owners or not owner.is_running():
                     file.prepare_commit()
         except BaseException:
             self.complete(commits=False)
@@ -147,14 +149,17 @@ class Transaction(fsspec.transaction.Transaction):
                 raise OSError(errno.EBUSY, "the file exists only after its transaction, so move "
                               "it then", file.path)
 
-    def start(self) -> None:
+    def start(self, wrapper: object = None) -> None:
         """Outside a `with` block, discards the files of a transaction that was never ended."""
         owner = _get_current_owner()
         former = self._pending.get(owner, PendingFiles())
         if former.first_file_indexes:
             former.nested_starts.append((len(former.first_file_indexes), len(former.files)))
             return
-        self._pending[owner] = PendingFiles()
+        if owner in self._pending and former.wrapper is not wrapper:
+            raise OSError(errno.EBUSY, "another file system has started a transaction on the same "
+                          "instance; end it first, or wrap one with skip_instance_cache=True")
+        self._pending[owner] = PendingFiles(wrapper)
         if former.files:
             self._superseded_owners.add(owner)
         former.complete(commits=False)

@@ -2,11 +2,9 @@
 
 from __future__ import annotations
 
-import contextlib
 import errno
 import functools
 from collections.abc import Callable
-from operator import attrgetter, methodcaller
 from typing import Any
 
 from fsspec.implementations import cached
@@ -28,13 +26,18 @@ def create_open_file_error(path: str) -> OSError:
 
 
 def _delegate_method(method: Callable[[Any], Any],
-                     ridgeway_method: Callable[[Any], Any]) -> Callable[[Any], Any]:
+                     ridgeway_method: Callable[[Any, Any], Any]) -> Callable[[Any], Any]:
     @functools.wraps(method)
     def call_method(wrapper: AbstractFileSystem) -> Any:
         file_system = find_wrapped_ridgeway(wrapper)
-        return method(wrapper) if file_system is None else ridgeway_method(file_system)
+        return method(wrapper) if file_system is None else ridgeway_method(file_system, wrapper)
 
     return call_method
+
+
+def _start_transaction(file_system: AbstractFileSystem, wrapper: AbstractFileSystem) -> Any:
+    file_system.transaction.start(wrapper)
+    return file_system.transaction
 
 
 def _guard_cache_commit(complete: Callable[[Any, bool], None]) -> Callable[[Any, bool], None]:
@@ -45,6 +48,7 @@ def _guard_cache_commit(complete: Callable[[Any, bool], None]) -> Callable[[Any,
             return complete(transaction, commit)
         try:
             if commit:
+                transaction.files = [file for file in transaction.files if not file.is_discarded]
                 for file in transaction.files:
                     if not file.fh.closed:
                         raise create_open_file_error(file.path)
@@ -52,8 +56,7 @@ def _guard_cache_commit(complete: Callable[[Any, bool], None]) -> Callable[[Any,
         finally:
             if transaction.fs is not None:  # A successful commit has cleared it.
                 for file in transaction.files:
-                    with contextlib.suppress(OSError):
-                        file.discard()
+                    file.end_transaction(commits=False)
                 complete(transaction, False)
 
     return complete_transaction
@@ -62,11 +65,12 @@ def _guard_cache_commit(complete: Callable[[Any, bool], None]) -> Callable[[Any,
 def adapt_wrapper_transactions() -> None:
     """A wrapper's inherited transaction would miss the writes that it forwards."""
     for wrapper_type in _WRAPPER_TYPES:
-        wrapper_type.transaction = property(
-            _delegate_method(wrapper_type.transaction.fget, attrgetter("transaction")))
-        for name in ("start_transaction", "end_transaction"):
-            setattr(wrapper_type, name,
-                    _delegate_method(getattr(wrapper_type, name), methodcaller(name)))
+        wrapper_type.transaction = property(_delegate_method(
+            wrapper_type.transaction.fget, lambda file_system, _: file_system.transaction))
+        wrapper_type.start_transaction = _delegate_method(wrapper_type.start_transaction,
+                                                          _start_transaction)
+        wrapper_type.end_transaction = _delegate_method(
+            wrapper_type.end_transaction, lambda file_system, _: file_system.end_transaction())
     if transaction_type := getattr(cached, "WriteCachedTransaction", None):
         # simplecache keeps its own transaction, in which it lists the uncommitted files.
         for name in ("transaction", "start_transaction", "end_transaction"):

@@ -16,20 +16,21 @@ from typing import Any
 import fsspec
 from fsspec.compression import compr
 from fsspec.core import OpenFile
-from fsspec.implementations.cached import LocalTempFile
 from fsspec.implementations.zip import ZipFileSystem
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ridgeway import Location
-from ridgeway._call_stack import (find_wrapper_exception, is_called_by_encoder_close,
-                                  is_called_by_finalizer, is_called_by_wrapper,
-                                  is_called_by_zip_file_system, list_block_exceptions,
+from ridgeway._cache_files import CacheFile
+from ridgeway._call_stack import (find_wrapper_exception, is_below_finalizer,
+                                  is_called_by_encoder_close, is_called_by_finalizer,
+                                  is_called_by_wrapper, is_called_by_zip_file_system,
+                                  is_called_by_zip_member_close, list_block_exceptions,
                                   list_call_sites, list_fsspec_callers, list_wrapper_exits)
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._finalizers import call_after_other_finalizers
 from ridgeway._new_object import NewObject
-from ridgeway._wrappers import create_open_file_error, find_wrapped_ridgeway
+from ridgeway._wrappers import create_open_file_error
 from ridgeway.object_store import ObjectStore
 
 _OPEN_URL_CODE = fsspec.core.open.__code__
@@ -43,8 +44,7 @@ class _Codec:
 
     def __call__(self, file: Any, *arguments: Any, **options: Any) -> Any:
         # A cache's `open` returns only the compressor, so nobody could close and upload `file`.
-        while (isinstance(file, LocalTempFile) and file.autocommit and "r" not in file.mode
-               and find_wrapped_ridgeway(file.fs) is not None
+        while (isinstance(file, CacheFile) and file.autocommit and "r" not in file.mode
                and list_fsspec_callers()[:1] == [AbstractFileSystem.open.__code__]):
             file.discard()
             file = file.fs.fs.open(file.path, file.mode)
@@ -172,13 +172,17 @@ class FileWriter(io.BufferedIOBase):
             self._offset += len(data)
             self._ends_with_trailer = (not self.autocommit and is_called_by_encoder_close(self)
                                        and not self._has_failed_block())
+        if self._is_archive and is_called_by_zip_member_close():
+            self._record_member_close()
         return len(data)
 
     def flush(self) -> None:
         """ZipFileSystem.close ends with this call. It closes its file never, or in a finalizer."""
         super().flush()
-        if (self._is_archive and is_called_by_zip_file_system("close")
-                and not self._is_archive_abandoned()):
+        # The only member can outlive its ZipFileSystem. The ZipFile's finalizer then calls this.
+        is_complete = ((self._has_one_member and self._has_member_block_ended)
+                       or (self._is_archive and is_called_by_zip_file_system("close")))
+        if is_complete and self._is_archive and not self._is_archive_abandoned():
             self._is_archive = False
             self._finish()
 
@@ -189,7 +193,8 @@ class FileWriter(io.BufferedIOBase):
             self._error = OSError(errno.ECANCELED, "a member's block has failed", self.path)
         close_member()
         self._has_member_block_ended = True
-        if self._has_one_member and find_wrapper_exception() is None:
+        has_block_failed = self._error is not None and self.is_pending()  # Other errors discard.
+        if self._has_one_member and not has_block_failed:
             close_archive()
 
     def copy_from(self, contents: Contents) -> None:
@@ -293,6 +298,14 @@ class FileWriter(io.BufferedIOBase):
                               "that was writing the file", self.path)
             self._lock.release()
         return self._lock
+
+    def _record_member_close(self) -> None:
+        """Covers a member that is closed by its own block or a library's, not by its OpenFile."""
+        exits = list_wrapper_exits("zipfile")
+        if exits or (self._has_one_member and not is_below_finalizer()):
+            self._has_member_block_ended = True
+            if any(error is not None for error in exits) if exits else self._has_failed_block():
+                self._error = OSError(errno.ECANCELED, "a member's block has failed", self.path)
 
     def _is_archive_abandoned(self) -> bool:
         """The archive of fsspec.open_files is complete, although only a finalizer closes it."""

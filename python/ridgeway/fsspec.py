@@ -21,7 +21,8 @@ import fsspec
 
 from ridgeway import Client, Entry
 from ridgeway._arrow_copy import adapt_arrow_copy
-from ridgeway._call_stack import find_upload_exception
+from ridgeway._cache_files import adapt_cache_files
+from ridgeway._call_stack import find_wrapper_exception
 from ridgeway._contents import Contents, FileReader
 from ridgeway._errors import is_refusal
 from ridgeway._transaction import Transaction
@@ -426,7 +427,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         store = self._check_writable(path)
         if mode not in ("wb", "xb", "ab"):
             raise ValueError(f"mode {mode!r} is not supported; use r, w, x or a")
-        if (error := find_upload_exception()) is not None:
+        if (error := find_wrapper_exception()) is not None:
             raise error  # A caching file system uploads its file after a failed block too.
         adapt_codecs()
         if mode == "xb" and self.exists(path):
@@ -584,5 +585,6 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
 
 fsspec.register_implementation("ridgeway", RidgewayFileSystem, clobber=True)
 adapt_wrapper_transactions()
+adapt_cache_files()
 adapt_open_file()
 adapt_arrow_copy()

@@ -60,3 +60,13 @@ def test_context_manager_of_the_program_can_close_a_parquet_writer(file_system, 
         writer.write(table)
         raise KeyError
     assert file_system.cat(path).endswith(b"old" if forwards_exception else b"PAR1")
+
+
+def test_failed_block_of_a_parquet_writer_subclass_keeps_the_file(file_system, path):
+    class Writer(parquet.ParquetWriter):
+        def close(self):
+            super().close()
+
+    with pytest.raises(KeyError), Writer(path, pyarrow.schema([("column", "int64")]), file_system):
+        raise KeyError
+    assert file_system.cat(path) == b"old"

@@ -1,5 +1,6 @@
 """An fsspec transaction publishes only complete files, and only if it succeeds."""
 
+import asyncio
 import bz2
 import contextlib
 import gzip
@@ -153,3 +154,59 @@ def test_transaction_of_a_wrapper_publishes_no_open_file(file_system, wrapper, p
 def test_wrapper_of_another_file_system_keeps_its_transaction(tmp_path):
     wrapper = DirFileSystem(str(tmp_path), fsspec.filesystem("file"))
     assert wrapper.transaction.fs is wrapper
+
+
+def test_second_wrapper_cannot_restart_the_transaction_of_the_first(file_system, directory, path):
+    first, second = DirFileSystem(directory, file_system), DirFileSystem("/", file_system)
+    first.start_transaction()
+    write_contents(first, "file", b"new")
+    for other in (second, file_system):
+        with pytest.raises(OSError, match="another file system"):
+            other.start_transaction()
+    first.end_transaction()
+    assert file_system.cat(path) == b"new"
+
+
+def test_transaction_of_a_wrapper_tracks_an_open_file(file_system, wrapper, path):
+    with pytest.raises(KeyError), wrapper.transaction:
+        file = wrapper.open(path, "wb")
+        file.write(b"partial")
+        raise KeyError
+    with pytest.raises(OSError, match="transaction has failed"):
+        file.close()
+    with pytest.raises(OSError, match="still open"), wrapper.transaction:
+        wrapper.open(path, "wb").write(b"partial")
+    assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("mode, data", [("wb", b"partial"), ("w", "partial")])
+def test_transaction_of_a_wrapper_omits_a_failed_block(file_system, wrapper, path, mode, data):
+    with wrapper.transaction, contextlib.suppress(KeyError), wrapper.open(path, mode) as file:
+        file.write(data)
+        raise KeyError
+    assert file_system.cat(path) == b"old"
+
+
+def test_cache_keeps_no_copy_of_a_failed_write(file_system, path):
+    cache = fsspec.filesystem("simplecache", fs=file_system, skip_instance_cache=True)
+    with pytest.raises(KeyError), file_system.transaction:
+        write_contents(cache, path, b"discarded")
+        raise KeyError
+    assert cache.cat(path) == b"old"
+    with pytest.raises(KeyError), cache.open(path, "wb") as file:
+        file.write(b"partial")
+        raise KeyError
+    assert cache.cat(path) == b"old"
+
+
+def test_transaction_commits_the_compressed_file_of_a_finished_task(file_system, path):
+    async def write_file():
+        with gzip.open(file_system.open(path, "wb"), "wb") as file:
+            file.write(b"new")
+
+    async def run_transaction():
+        with file_system.transaction:
+            await asyncio.gather(write_file())
+
+    asyncio.run(run_transaction())
+    assert gzip.decompress(file_system.cat(path)) == b"new"

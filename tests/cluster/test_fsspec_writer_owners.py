@@ -317,3 +317,25 @@ owner.file.write("new")
 """)
     assert file_system.cat(path) == b"old"
     assert "I/O thread" in errors
+
+
+@pytest.mark.parametrize("statements, is_stored", [
+    ("with member.open() as file: file.write(b'new')", True),
+    ("file = member.open(); del member\nwith file: file.write(b'new')", True),
+    ("with suppress(KeyError), member.open() as file: raise KeyError\n"
+     "member.close()", False),
+    ("io.TextIOWrapper(member.open()).write('partial')", False)])
+def test_opened_member_of_a_chained_zip_url_decides_on_the_archive(file_system, path, statements,
+                                                                   is_stored):
+    run_program(file_system, path, f"""
+import fsspec
+from contextlib import suppress
+member = fsspec.open("zip://member::ridgeway://" + path, "wb", zip=dict(mode="w"),
+                     ridgeway=file_system.storage_options)
+{statements}
+member = file = None
+""")
+    if is_stored:
+        assert read_member(file_system, path) == b"new"
+    else:
+        assert file_system.cat(path) == b"old"
