@@ -27,13 +27,15 @@ constexpr Duration kProgressTimeout = 120s;
 // Small limits, so that a run has snapshots, log truncation and segment recycling. If
 // `is_first_node_full` is not null, that node has a memory limit, and reports a usage that follows
 // it.
-ClusterOptions GenerateClusterOptions(Random& random, const bool* is_first_node_full) {
+ClusterOptions GenerateClusterOptions(Random& random, const bool* is_first_node_full,
+                                      bool fills_all_disks) {
   const size_t node_count = random.GenerateBetween(3, 6);
   const uint64_t snapshot_bytes = random.GenerateBool(0.6) ? 8 << 10 : 1 << 20;
   const Duration replacement_delay = random.GenerateBool(0.3) ? 500ms : 20s;
   const size_t relay_fan_out = random.GenerateBool(0.5) ? 2 : 16;
   const uint64_t max_retry_bytes = random.GenerateBool(0.3) ? 6 << 10 : 1 << 20;
-  const bool has_small_reserve = random.GenerateBool(0.3);  // A full disk then soon stops the log.
+  // A full disk then soon stops the log.
+  const bool has_small_reserve = random.GenerateBool(0.3) || fills_all_disks;
   const uint32_t replica_count = node_count >= 5 && random.GenerateBool(0.2) ? 5 : 3;
   const double hot_read_rate =
       random.GenerateBool(0.4) ? static_cast<double>(random.GenerateBetween(5, 100)) : 0;
@@ -60,12 +62,14 @@ ClusterOptions GenerateClusterOptions(Random& random, const bool* is_first_node_
 
 class SeedRun {
  public:
-  explicit SeedRun(uint64_t seed)
+  SeedRun(uint64_t seed, bool fills_all_disks)
       : sets_quotas_(seed % 3 == 0),
+        fills_all_disks_(fills_all_disks),
         simulator_(seed),
         random_(simulator_.GetRandom()),
         cluster_(simulator_,
-                 GenerateClusterOptions(random_, seed % 8 == 0 ? &is_first_node_full_ : nullptr)),
+                 GenerateClusterOptions(random_, seed % 8 == 0 ? &is_first_node_full_ : nullptr,
+                                        fills_all_disks)),
         checker_(simulator_, cluster_),
 
         workload_({.seed = seed,
@@ -105,6 +109,7 @@ class SeedRun {
     const DomainChecker domain_checker(simulator_, cluster_);
     if (garbage_checker_) RIDGEWAY_RETURN_IF_ERROR(garbage_checker_->StartCollectors());
     RIDGEWAY_RETURN_IF_ERROR(Await("preparation", &verify::Workload::Prepare));
+    if (fills_all_disks_) SetDisksFull(true);
     RunFaultPhase();
     if (!cluster_.WaitUntilSettled(kProgressTimeout)) {
       const Result<pb::StatusReply> status = cluster_.GetStatus();
@@ -152,7 +157,16 @@ class SeedRun {
         },
         kFaultPhase);
     is_first_node_full_ = false;
+    if (fills_all_disks_) SetDisksFull(false);
     injector.Heal();
+  }
+
+  void SetDisksFull(bool is_full) {
+    for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
+      Disk& disk = cluster_.GetMachine(index).GetDisk();
+      disk.GetConditions().capacity_bytes =
+          is_full ? disk.GetUsedBytes() : DiskConditions().capacity_bytes;
+    }
   }
 
   // Open loop: a client whose writes hang at a deposed leader must go on reading from it.
@@ -182,6 +196,7 @@ class SeedRun {
   }
 
   const bool sets_quotas_;
+  const bool fills_all_disks_;
   bool is_first_node_full_ = false;
   Simulator simulator_;
   Random& random_;
@@ -200,6 +215,8 @@ class SeedRun {
 
 }  // namespace
 
-SeedResult RunSeed(uint64_t seed) { return SeedRun(seed).Run(); }
+SeedResult RunSeed(uint64_t seed, bool fills_all_disks) {
+  return SeedRun(seed, fills_all_disks).Run();
+}
 
 }  // namespace ridgeway::simulation

@@ -14,6 +14,7 @@ struct SeedResult {
 // Runs one whole cluster, with production nodes and clients, through a few simulated seconds of
 // random operations, repartitioning and faults. Then ends the faults, and checks that the cluster
 // makes progress and becomes quiescent, its invariants, and the clients' history.
-SeedResult RunSeed(uint64_t seed);
+// With `fills_all_disks`, every disk also becomes full when the faults begin.
+SeedResult RunSeed(uint64_t seed, bool fills_all_disks = false);
 
 }  // namespace ridgeway::simulation

@@ -49,6 +49,10 @@ TEST(SeedTest, ReachesEveryMarkedBranchOfTransactionsAndMigration) {
     }
     return std::string();
   };
+  // The random faults fill one disk briefly, so few seeds exhaust the log space of a majority.
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    EXPECT_EQ(RunSeed(seed, /*fills_all_disks=*/true).failure, "") << "seed " << seed;
+  }
   constexpr uint64_t kThreadCount = 4;
   for (uint64_t seed = 1; seed <= 500 && !find_unreached_mark().empty();) {
     std::vector<std::jthread> threads;
