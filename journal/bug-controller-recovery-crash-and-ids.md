@@ -30,5 +30,14 @@ their ids divided by 2^35. A restore into a new cluster accepts a similar chance
 
 **Cost.** Node ids have up to seven digits after a recovery of the controller. A shard's ids then pass 2^53 after about 6 recoveries instead of 32.
 
-**Expected failure.** `RecoveryMembershipTest.KnownIssueRecoveriesOnePeriodApartIssueTheSameIds`. Two recoveries that know nothing of each other can
-differ only by time or chance. Ids below 2^53 leave a shard's counter 37 bits, so some pair of times must get overlapping ranges.
+**Expected failure.** `RecoveryMembershipTest.KnownIssueRecoveriesOnePeriodApartIssueTheSameIds`.
+
+**No fix excludes it.** Recover from an image of one disk, lose that cluster, and recover from the image again with a clock that shows the first recovery's time. Both
+runs have the same inputs, so only random numbers can separate their ids, and those agree with a probability above zero. Only a counter outside the cluster would help.
+Three ways to narrow the case were worked through on paper, and none was built:
+
+| Start of the range | Excludes a repetition | Why it is worse |
+| --- | --- | --- |
+| The survivor's counter plus its downtime | If the second survivor is the staler one | If the first is, the ranges still meet by chance. A month of downtime passes 2^53 |
+| The time without a period | With right clocks | Every recovery of a controller puts the ids above 2^57, where a reader with doubles confuses the shards' ids. Node ids would overflow in 9 years |
+| A slot for each survivor's node id | Between different survivors | The slots divide the same 2^35 ids, so a second recovery from one image repeats ids several times as often |

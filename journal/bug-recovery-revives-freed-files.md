@@ -36,7 +36,14 @@ Two more cases took missing evidence for proof that nothing was freed. Both now 
 any, the offline shards' files are read at least twice. An idle shard beside a busy collector needs the flag even if its survivor is current.
 So does a shard without a write since the upgrade, and a recovery of all shards with `--allow-empty` in a cluster that never had a queue.
 
-**Open: no survivor knows that it was replaced.** The delivery stops waiting for a voter that is down when another replaces it. If all other nodes
-are then lost, the survivor's disk is the same as without the replacement. Only a refusal of every recovery of the controller with the queue on could
-prevent it, and a flag that is always needed would also turn off the refusals that rest on evidence. The expected failure is
-`RecoveryMembershipTest.KnownIssueSurvivorThatMissedItsReplacementRestoresAFreedFile`.
+**No survivor knows that it was replaced.** The delivery stops waiting for a voter that is down when another replaces it. If all other nodes
+are then lost, the survivor's disk is the same as without the replacement, and the command took its old map for proof that it was a voter.
+
+Its process does differ: it has never reached the controller. If that holds for every answering node, and the queue was ever on, the command now needs the flag. The
+controller's recovery marks each group's voters as unconfirmed until its leader reports, so a second command or a restart does not hide that
+(`RecoveryAfterReplacementTest`). The cost is a needless refusal after a power failure of the whole cluster. A threshold on the downtime was rejected, since
+`admin remove` replaces a node within seconds.
+
+**Open.** A survivor that was cut off or paused gets the same messages as one whose peers were destroyed at that moment. And one that was down when the queue was first
+enabled has the disk of a cluster without a queue. Only a refusal of every recovery of the controller could cover those, and a flag that is always needed would also turn
+off the refusals that rest on evidence. The expected failure is `RecoveryAfterReplacementTest.KnownIssueSurvivorThatWasCutOffRestoresAFreedFile`.

@@ -47,6 +47,12 @@ void ApplyRecovery(const pb::ControllerRecovery& recovery, ClusterMap& map) {
     MarkRemoved(node);
     node.set_is_revoked(true);
   }
+  if (recovery.is_map_unconfirmed()) {
+    for (const auto& [id, known] : map.groups()) {
+      pb::GroupRecord& group = *revocations.add_changes()->mutable_group() = known;
+      if (group.has_observed()) group.mutable_observed()->set_is_unconfirmed(true);
+    }
+  }
   if (recovery.incarnation() > 0) {
     pb::ClusterSettings& settings = *revocations.add_changes()->mutable_settings() = map.settings();
     *settings.add_skipped_ids() = ChooseSkippedIds(map, recovery);

@@ -261,7 +261,8 @@ bool NodeTracker::UpdateGroup(const pb::GroupReport& report) {
   const pb::GroupObservation& current = report.observation();
   if (std::tuple(current.term(), current.applied_index()) <
           std::tuple(previous.term(), previous.applied_index()) ||
-      (current.term() == previous.term() && HasSameMembers(current, previous))) {
+      (current.term() == previous.term() && HasSameMembers(current, previous) &&
+       !previous.is_unconfirmed())) {
     return false;
   }
   pb::GroupRecord group = *known;

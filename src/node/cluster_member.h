@@ -104,8 +104,9 @@ class ClusterMember final : private PeerMessenger::Handler {
   ReportRelay report_relay_;
   Reporter reporter_;
   ReportCollector collector_;
-  GroupReformer group_reformer_{
-      id(), {runtime_.loop, clock_, copy_.map(), relay_, writer_, replicas_, messenger_, seeds_}};
+  GroupReformer group_reformer_{id(),
+                                {runtime_.loop, clock_, copy_.map(), relay_, writer_, replicas_,
+                                 messenger_, seeds_, reporter_}};
   ControlService control_service_;
   RouteCollector route_collector_{runtime_.loop, copy_};
   HotReads hot_reads_{runtime_.loop,

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "protocol/message_parts.h"
+#include "shard/recovery/id_set.h"
 
 namespace ridgeway::recovery {
 namespace {
@@ -10,6 +11,20 @@ namespace {
 // A scan of all entries takes about a second for each 10 million, on an idle core.
 constexpr Duration kInventoryTimeout = 50s;
 constexpr Duration kReleaseTimeout = 200ms;
+constexpr int kMaxScannedRangeCount = 1024;
+
+// Unites the pages of one shard's ids.
+struct IdScan {
+  void AddPage(const pb::ShardInventory& page) {
+    for (const EntryId id : DecodeIdSet(page.ids(), SIZE_MAX)) ids.Add(id);
+    for (const EntryId id : DecodeIdSet(page.erased_ids(), SIZE_MAX)) erased_ids.Add(id);
+    stack.insert(stack.end(), page.unscanned_ranges().begin(), page.unscanned_ranges().end());
+  }
+
+  IdSetBuilder ids;
+  IdSetBuilder erased_ids;
+  std::vector<pb::IdScanRange> stack;
+};
 
 }  // namespace
 
@@ -67,6 +82,32 @@ ControlCall InventoryCut::MakeCall(ShardId shard, NodeId node) const {
 }
 
 Result<std::vector<pb::ShardInventory>> InventoryCut::ReadInventories(
+    std::map<ShardId, pb::InventoryRequest> requests) {
+  RIDGEWAY_ASSIGN_OR_RETURN(inventories, ReadPages(requests));
+  std::map<ShardId, IdScan> scans;
+  for (const pb::ShardInventory& page : inventories) scans[page.shard()].AddPage(page);
+  while (!requests.empty()) {
+    std::erase_if(requests, [&](const auto& item) { return scans[item.first].stack.empty(); });
+    for (auto& [shard, request] : requests) {
+      request.clear_scanned_ranges();
+      for (auto& stack = scans[shard].stack;
+           !stack.empty() && request.scanned_ranges_size() < kMaxScannedRangeCount;
+           stack.pop_back()) {
+        *request.add_scanned_ranges() = std::move(stack.back());
+      }
+    }
+    RIDGEWAY_ASSIGN_OR_RETURN(pages, ReadPages(requests));
+    for (const pb::ShardInventory& page : pages) scans[page.shard()].AddPage(page);
+  }
+  for (pb::ShardInventory& inventory : inventories) {
+    inventory.set_ids(scans[inventory.shard()].ids.Finish());
+    inventory.set_erased_ids(scans[inventory.shard()].erased_ids.Finish());
+    inventory.clear_unscanned_ranges();
+  }
+  return std::move(inventories);
+}
+
+Result<std::vector<pb::ShardInventory>> InventoryCut::ReadPages(
     std::map<ShardId, pb::InventoryRequest> requests) {
   std::map<ShardId, std::string> received;
   while (!requests.empty()) {

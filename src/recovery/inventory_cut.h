@@ -29,6 +29,9 @@ class InventoryCut {
   InventoryCut(ClusterAccess& cluster, pb::StatusReply status)
       : cluster_(cluster), status_(std::move(status)) {}
 
+  // As ReadInventories, but with one page of each shard's ids.
+  Result<std::vector<pb::ShardInventory>> ReadPages(
+      std::map<ShardId, pb::InventoryRequest> requests);
   Status PinOnlineShards(const std::vector<ShardId>& online_shards);
   ControlCall MakeCall(ShardId shard, NodeId node) const;
 

@@ -78,15 +78,25 @@ bool HasLeader(const ProbesByNode& probes) {
 
 Status CheckNoDataIsFreed(const pb::ReformGroupRequest& request, const ProbesByNode& probes) {
   const auto has_settings = [](const auto& item) { return item.second.has_garbage_settings(); };
-  if (request.group() == kControllerGroup || !request.is_former_voter() ||
+  if (request.group() == kControllerGroup || !probes.at(request.node()).replica().has_state() ||
       std::ranges::none_of(probes, has_settings)) {
     return {};
   }
-  return MakeArgumentError(
-      "the newest replica of shard {} is on node {}, which is none of its voters, so a collector "
-      "may "
-      "have freed the data of its files; start a voter, or pass --accept-freed-data",
-      request.group(), request.node());
+  if (request.is_former_voter()) {
+    return MakeArgumentError(
+        "the newest replica of shard {} is on node {}, which is none of its voters, so a collector "
+        "may have freed the data of its files; start a voter, or pass --accept-freed-data",
+        request.group(), request.node());
+  }
+  if (request.is_map_unconfirmed() ||
+      probes.at(request.map_holder()).is_observation_unconfirmed()) {
+    return MakeArgumentError(
+        "no remaining node was running until the controller was lost, so the replica of shard {} "
+        "on node {} may have been replaced, and a collector may have freed the data of its files; "
+        "pass --accept-freed-data, and verify that data unless all nodes stopped together",
+        request.group(), request.node());
+  }
+  return {};
 }
 
 // Changes no replica. A leader that has lost its followers steps down during the discovery.

@@ -84,6 +84,8 @@ Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode&
     request.set_first_overwritten_index(later_term->index());
   request.set_min_map_version(newest_map.map_version());
   request.set_map_holder(newest_map.node());
+  request.set_is_map_unconfirmed(std::ranges::none_of(
+      probes, [](const auto& item) { return item.second.had_controller_contact(); }));
   for (const NodeId member : members) {
     if (!probes.contains(member)) request.add_lost_nodes(member);
   }

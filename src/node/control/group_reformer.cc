@@ -74,11 +74,14 @@ Result<pb::ControlReply> GroupReformer::ProbeReplica(const pb::ProbeReplicaReque
     return reply;
   }
   probe.set_map_version(map.version());
+  probe.set_had_controller_contact(dependencies_.reporter.HasEverReachedController());
   probe.set_route_version(map.GetRouteVersion(group));
   if (const pb::GroupRecord* record = map.FindGroup(group)) {
     probe.set_observed_term(record->observed().term());
     probe.set_observed_index(record->observed().applied_index());
     *probe.mutable_observed_voters() = record->observed().voters();
+    *probe.mutable_observed_replacement() = record->observed().replacement();
+    probe.set_is_observation_unconfirmed(record->observed().is_unconfirmed());
     *probe.mutable_term_starts() = record->term_starts();
     for (const NodeId node : GetReplicaNodes(*record)) probe.add_replica_nodes(node);
   }
@@ -130,6 +133,7 @@ std::string GroupReformer::EncodeControllerCommand(const pb::ReformGroupRequest&
   *recovery.mutable_newest_map() = dependencies_.map.CreateSnapshotWithoutRoutes();
   *recovery.mutable_lost_nodes() = request.lost_nodes();
   recovery.set_incarnation(request.incarnation());
+  recovery.set_is_map_unconfirmed(request.is_map_unconfirmed());
   const int64_t now_s = GetRecoveryTimeUs(dependencies_.time, dependencies_.loop.Now()) / 1'000'000;
   recovery.set_time_s(
       std::max<uint64_t>(now_s, dependencies_.map.GetControllerRecoveryTimeSeconds() + 1));

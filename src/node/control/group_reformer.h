@@ -5,6 +5,7 @@
 #include "node/cluster_map/map_relay.h"
 #include "node/cluster_map/map_writer.h"
 #include "node/local_replicas.h"
+#include "node/reporting/reporter.h"
 
 namespace ridgeway {
 
@@ -20,6 +21,7 @@ class GroupReformer {
     LocalReplicas& replicas;
     const PeerMessenger& messenger;
     const SeedList& seeds;
+    const Reporter& reporter;
   };
 
   GroupReformer(NodeId local_node, const Dependencies& dependencies)

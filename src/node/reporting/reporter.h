@@ -44,6 +44,7 @@ class Reporter {
 
   // False if the last report failed, and before the first.
   bool IsControllerReachable() const { return is_controller_reachable_; }
+  bool HasEverReachedController() const { return first_controller_version_.has_value(); }
 
  private:
   bool HasUnreportedRoutes(ShardId shard, const pb::ShardSummary& summary) const;

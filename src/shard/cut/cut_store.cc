@@ -111,7 +111,8 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
     return respond(pb::CutReply());
   }
   const bool is_first_request =
-      request.has_describe() || (request.has_inventory() && request.inventory().offset() == 0);
+      request.has_describe() || (request.has_inventory() && request.inventory().offset() == 0 &&
+                                 request.inventory().scanned_ranges().empty());
   if (request.cut_id() == 0 && is_first_request && state.recovery.is_offline()) {
     cuts_.erase(0);
     Pin(0, state);

@@ -12,6 +12,7 @@ namespace ridgeway {
 namespace {
 
 constexpr int kMaxListedItemCount = 1 << 16;  // Of the entries and locations in one inventory.
+constexpr int kMinListedIdCount = 16;
 
 void DescribePartition(const ShardImage& image, const pb::Partition& partition,
                        pb::ShardInventory& inventory) {
@@ -50,15 +51,13 @@ void DescribeTransactions(const pb::ShardMetadata& metadata, pb::ShardInventory&
   }
 }
 
-void ScanIds(const ShardImage& image, const pb::InventoryRequest& request,
-             pb::ShardInventory& inventory) {
+void FindSearchedEntries(const ShardImage& image, const pb::InventoryRequest& request,
+                         pb::ShardInventory& inventory) {
   const std::vector<EntryId> decoded = DecodeIdSet(request.searched_ids(), kMaxSearchedIdCount);
   const absl::flat_hash_set<EntryId> searched_ids(decoded.begin(), decoded.end());
-  IdSetBuilder ids;
   for (const pb::Partition& partition : image.metadata.space().partitions()) {
     VisitRelativePaths(image.tree, {partition.directory_key(), GetRange(partition.route())},
                        [&](std::string_view relative_path, const StoredEntry& entry) {
-                         if (request.includes_ids()) ids.Add(entry.attributes.id);
                          if (!searched_ids.contains(entry.attributes.id)) return;
                          pb::EntryAddress& address = *inventory.add_found_entries();
                          address.set_directory_id(partition.route().directory_id());
@@ -69,51 +68,73 @@ void ScanIds(const ShardImage& image, const pb::InventoryRequest& request,
                            address.set_directory_key(entry.children_key);
                        });
   }
-  inventory.set_ids(ids.Finish());
 }
 
-void ScanIdsAfterRemovals(const ShardImage& image, const pb::InventoryRequest& request,
-                          pb::ShardInventory& inventory) {
+pb::GarbageRange MakeRange(DirectoryKey directory, HashRange hashes) {
+  pb::GarbageRange range;
+  range.set_directory_key(directory);
+  range.set_first_hash(hashes.first);
+  range.set_last_hash(hashes.last);
+  return range;
+}
+
+// Visits the entries of `range` until `visit` returns false. Returns true if entries remain, and
+// then narrows `range` to those.
+bool ScanRange(const EntryTree& tree, pb::GarbageRange& range,
+               absl::FunctionRef<bool(const EntryKey&, const StoredEntry&)> visit) {
+  bool has_capacity = true;
+  bool has_remainder = false;
+  tree.Scan({range.directory_key(), range.first_hash()}, range.last_hash(),
+            [&](const EntryKey& key, const StoredEntry& entry) {
+              // A range cannot start between two names with one hash.
+              has_remainder = !has_capacity && key.hash != range.first_hash();
+              range.set_first_hash(key.hash);
+              if (!has_remainder) has_capacity = visit(key, entry);
+              return !has_remainder;
+            });
+  return has_remainder;
+}
+
+// Lists one page of the ids in `inventory.unscanned_ranges`.
+void ListIds(const ShardImage& image, const pb::InventoryRequest& request,
+             pb::ShardInventory& inventory) {
   const std::vector<EntryId> decoded = DecodeIdSet(request.removed_ids(), image.tree.entry_count());
   const absl::flat_hash_set<EntryId> removed_ids(decoded.begin(), decoded.end());
   std::map<EntryId, FragmentMap> dropped_ranges;
   for (const pb::Route& route : request.dropped_ranges()) {
     dropped_ranges[route.directory_id()].Assign({GetRange(route)});
   }
-  IdSetBuilder kept_ids;
-  IdSetBuilder erased_ids;
-  std::vector<std::pair<DirectoryKey, bool>> stack;  // With whether the children are erased.
-  const auto add_entry = [&](const StoredEntry& entry, bool is_erased) {
-    const bool is_removed = removed_ids.contains(entry.attributes.id);
-    if (!is_removed && !(is_erased && entry.delegated)) {
-      (is_erased ? erased_ids : kept_ids).Add(entry.attributes.id);
-    }
-    if (entry.attributes.is_directory() && !entry.delegated) {
-      stack.emplace_back(entry.children_key, is_erased || is_removed);
-    }
-    return true;
-  };
-  for (const pb::Partition& partition : image.metadata.space().partitions()) {
-    const pb::Route& route = partition.route();
-    const auto& dropped = dropped_ranges[route.directory_id()].fragments();
-    image.tree.Scan({partition.directory_key(), route.first_hash()}, route.last_hash(),
-                    [&](const EntryKey& key, const StoredEntry& entry) {
-                      return add_entry(entry,
-                                       std::ranges::any_of(dropped, [&](const Fragment& part) {
-                                         return part.range.Contains(key.hash);
-                                       }));
-                    });
+  // A small shard may be on a small node.
+  const size_t max_item_count =
+      std::clamp<size_t>(image.tree.entry_count() / 8, kMinListedIdCount, kMaxListedItemCount);
+  std::vector<EntryId> kept_ids;
+  std::vector<EntryId> erased_ids;
+  auto& stack = *inventory.mutable_unscanned_ranges();
+  for (size_t item_count = 0; item_count < max_item_count && !stack.empty();) {
+    pb::IdScanRange scan = std::move(*stack.rbegin());
+    stack.RemoveLast();
+    const auto& dropped = dropped_ranges[scan.directory_id()].fragments();
+    const auto add_entry = [&](const EntryKey& key, const StoredEntry& entry) {
+      const bool is_removed = removed_ids.contains(entry.attributes.id);
+      const bool is_erased =
+          scan.is_erased() || std::ranges::any_of(dropped, [&](const Fragment& part) {
+            return part.range.Contains(key.hash);
+          });
+      if (!is_removed && !(is_erased && entry.delegated)) {
+        (is_erased ? erased_ids : kept_ids).push_back(entry.attributes.id);
+      }
+      if (entry.attributes.is_directory() && !entry.delegated) {
+        pb::IdScanRange& children = *stack.Add();
+        *children.mutable_range() = MakeRange(entry.children_key, {});
+        children.set_is_erased(is_erased || is_removed);
+        item_count += sizeof(pb::IdScanRange) / sizeof(EntryId);
+      }
+      return ++item_count < max_item_count;
+    };
+    if (ScanRange(image.tree, *scan.mutable_range(), add_entry)) stack.Add(std::move(scan));
   }
-  while (!stack.empty()) {
-    const std::pair<DirectoryKey, bool> directory = stack.back();
-    stack.pop_back();
-    image.tree.Scan({directory.first}, kMaxNameHash,
-                    [&](const EntryKey&, const StoredEntry& entry) {
-                      return add_entry(entry, directory.second);
-                    });
-  }
-  inventory.set_ids(kept_ids.Finish());
-  inventory.set_erased_ids(erased_ids.Finish());
+  inventory.set_ids(EncodeIdSet(std::move(kept_ids)));
+  inventory.set_erased_ids(EncodeIdSet(std::move(erased_ids)));
 }
 
 pb::Partition DescribeGarbage(const EntryTree& tree, const pb::GarbageRange& garbage) {
@@ -148,30 +169,20 @@ void ListFreedLocations(const ShardImage& image, uint64_t first_sequence,
 }
 
 void ListFiles(const EntryTree& tree, pb::ShardInventory::FilePage& page) {
-  const auto push_range = [&](DirectoryKey directory, HashRange hashes) {
-    pb::GarbageRange& range = *page.add_unlisted_ranges();
-    range.set_directory_key(directory);
-    range.set_first_hash(hashes.first);
-    range.set_last_hash(hashes.last);
-  };
-  for (size_t item_count = 0;
-       item_count < kMaxListedItemCount && !page.unlisted_ranges().empty();) {
-    const pb::GarbageRange range = *page.unlisted_ranges().rbegin();
-    page.mutable_unlisted_ranges()->RemoveLast();
-    NameHash previous_hash = range.first_hash();
-    const auto add_entry = [&](const EntryKey& key, const StoredEntry& entry) {
-      // A range cannot start between two names with one hash.
-      if (std::exchange(previous_hash, key.hash) != key.hash && item_count >= kMaxListedItemCount) {
-        push_range(key.directory, {key.hash, range.last_hash()});
-        return false;
-      }
+  auto& stack = *page.mutable_unlisted_ranges();
+  for (size_t item_count = 0; item_count < kMaxListedItemCount && !stack.empty();) {
+    pb::GarbageRange range = *stack.rbegin();
+    stack.RemoveLast();
+    const auto add_entry = [&](const EntryKey&, const StoredEntry& entry) {
       item_count += 1 + entry.attributes.locations.size();
       AppendLocations(entry.attributes.locations, *page.mutable_locations());
       page.mutable_file_ids()->Resize(page.locations().objects_size(), entry.attributes.id);
-      if (entry.attributes.is_directory() && !entry.delegated) push_range(entry.children_key, {});
-      return true;
+      if (entry.attributes.is_directory() && !entry.delegated) {
+        stack.Add(MakeRange(entry.children_key, {}));
+      }
+      return item_count < kMaxListedItemCount;
     };
-    tree.Scan({range.directory_key(), range.first_hash()}, range.last_hash(), add_entry);
+    if (ScanRange(tree, range, add_entry)) stack.Add(std::move(range));
   }
 }
 
@@ -190,6 +201,11 @@ pb::ShardInventory CreateInventory(const ShardImage& image, const pb::InventoryR
     ListFiles(image.tree, *inventory.mutable_file_page());
     return inventory;
   }
+  if (!request.scanned_ranges().empty()) {
+    *inventory.mutable_unscanned_ranges() = request.scanned_ranges();
+    ListIds(image, request, inventory);
+    return inventory;
+  }
   inventory.set_hash_seed(image.hash_seed);
   *inventory.mutable_recovery() = image.metadata.recovery();
   *inventory.mutable_space()->mutable_partitions() = name_space.partitions();
@@ -206,12 +222,15 @@ pb::ShardInventory CreateInventory(const ShardImage& image, const pb::InventoryR
     DescribePartition(image, partition, inventory);
   }
   DescribeTransactions(image.metadata, inventory);
-  if (!request.removed_ids().empty() || !request.dropped_ranges().empty()) {
-    ScanIdsAfterRemovals(image, request, inventory);
-  } else if (request.includes_ids() || !request.searched_ids().empty()) {
-    ScanIds(image, request, inventory);
+  if (!request.searched_ids().empty()) FindSearchedEntries(image, request, inventory);
+  if (!request.includes_ids()) return inventory;
+  for (const pb::Partition& partition : name_space.partitions()) {
+    pb::IdScanRange& scan = *inventory.add_unscanned_ranges();
+    *scan.mutable_range() = MakeRange(partition.directory_key(), GetRange(partition.route()));
+    scan.set_directory_id(partition.route().directory_id());
   }
-  if (request.includes_ids() && inventory.recovery().is_offline()) {
+  ListIds(image, request, inventory);
+  if (inventory.recovery().is_offline()) {
     for (const pb::GarbageRange& garbage : name_space.migrated_garbage()) {
       *inventory.add_restorable_partitions() = DescribeGarbage(image.tree, garbage);
     }

@@ -8,7 +8,7 @@ namespace ridgeway {
 // A request ignores its further `searched_ids`. This bounds the paths in one inventory.
 inline constexpr size_t kMaxSearchedIdCount = 1 << 15;
 
-// Walks all entries if `request` has `includes_ids` or `searched_ids`.
+// Walks all entries if `request` has `searched_ids`.
 pb::ShardInventory CreateInventory(const ShardImage& image, const pb::InventoryRequest& request);
 
 }  // namespace ridgeway

@@ -233,29 +233,72 @@ TEST_P(RecoveryMembershipTest, KnownIssueRecoveriesOnePeriodApartIssueTheSameIds
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ids.size(), 2), "ids.size()");
 }
 
-// A known issue: the survivor's disk equals that of a voter for which the delivery has waited.
-TEST_P(RecoveryMembershipTest, KnownIssueSurvivorThatMissedItsReplacementRestoresAFreedFile) {
-  StartCluster({.node_count = 3});
-  pb::ControlRequest request;
-  pb::GarbageSettings& settings =
-      *request.mutable_garbage()->mutable_command()->mutable_configure();
-  settings.set_version(1);
-  settings.set_enabled(true);
-  ASSERT_TRUE(cluster_->Control(request).ok());
-  CreateOptions options;
-  options.locations.push_back({7, 1});
-  ASSERT_EQ(Await([&](auto done) { client_->Create("/file", options, done); }), ErrorCode::kOk);
+// The node with index 2 is the only survivor of a cluster with a garbage queue.
+class RecoveryAfterReplacementTest : public RecoveryMembershipTest {
+ protected:
+  void SetUp() override {
+    StartCluster({.node_count = 3});
+    pb::ControlRequest request;
+    pb::GarbageSettings& settings =
+        *request.mutable_garbage()->mutable_command()->mutable_configure();
+    settings.set_version(1);
+    settings.set_enabled(true);
+    ASSERT_TRUE(cluster_->Control(request).ok());
+    CreateOptions options;
+    options.locations.push_back({7, 1});
+    ASSERT_EQ(Await([&](auto done) { client_->Create("/file", options, done); }), ErrorCode::kOk);
+    simulator_.RunFor(2s);
+  }
+
+  void ReplaceSurvivorAndFreeFile() {
+    cluster_->AddNode();
+    simulator_.RunFor(40s);
+    ASSERT_EQ(Await([&](auto done) { client_->Delete("/file", {}, done); }), ErrorCode::kOk);
+    size_t delivered_count = 0;
+    client_->ReadGarbage(1, [&](const Result<GarbageBatch>& batch) {
+      if (batch.ok()) delivered_count = batch->locations.size();
+    });
+    ASSERT_TRUE(simulator_.RunUntil([&] { return delivered_count == 1; }, 60s));
+    StopNodes({0, 1, 3});
+  }
+};
+
+TEST_P(RecoveryAfterReplacementTest, SurvivorThatWasDownIsRefused) {
   StopNodes({2});
-  cluster_->AddNode();
-  simulator_.RunFor(40s);
-  ASSERT_EQ(Await([&](auto done) { client_->Delete("/file", {}, done); }), ErrorCode::kOk);
-  size_t delivered_count = 0;
-  client_->ReadGarbage(1, [&](const Result<GarbageBatch>& batch) {
-    if (batch.ok()) delivered_count = batch->locations.size();
-  });
-  ASSERT_TRUE(simulator_.RunUntil([&] { return delivered_count == 1; }, 60s));
-  StopNodes({0, 1, 3});
+  ReplaceSurvivorAndFreeFile();
   StartNodes({2});
+  SimulatedRecovery recovery(simulator_, *cluster_);
+  EXPECT_THAT(recovery.RecoverAll().message(), HasSubstr("--accept-freed-data"));
+  ReplaceClient();
+  EXPECT_NE(Lookup("/file"), ErrorCode::kOk);
+}
+
+TEST_P(RecoveryAfterReplacementTest, RefusalOutlastsASeparateRecoveryOfTheController) {
+  StopNodes({2});
+  ReplaceSurvivorAndFreeFile();
+  StartNodes({2});
+  SimulatedRecovery recovery(simulator_, *cluster_);
+  ASSERT_TRUE(recovery::ReformGroups(recovery, {kControllerGroup}, /*allows_empty=*/false).ok());
+  StopNodes({2});
+  StartNodes({2});
+  EXPECT_THAT(recovery.RecoverAll().message(), HasSubstr("--accept-freed-data"));
+  EXPECT_TRUE(recovery::ReformGroups(recovery, {kFirstShard}, /*allows_empty=*/false,
+                                     /*accepts_freed_data=*/true)
+                  .ok());
+}
+
+TEST_P(RecoveryAfterReplacementTest, SurvivorThatRanUntilTheLossIsAccepted) {
+  StopNodes({0, 1});
+  simulator_.RunFor(40s);
+  RecoverAll();
+  EXPECT_EQ(Lookup("/file"), ErrorCode::kOk);
+}
+
+// A known issue: the survivor receives the same messages as in the previous test.
+TEST_P(RecoveryAfterReplacementTest, KnownIssueSurvivorThatWasCutOffRestoresAFreedFile) {
+  simulator_.GetNetwork().Isolate(cluster_->GetMachine(2).GetAddress());
+  ReplaceSurvivorAndFreeFile();
+  simulator_.GetNetwork().Heal();
   if (const Status status = SimulatedRecovery(simulator_, *cluster_).RecoverAll(); !status.ok()) {
     ASSERT_THAT(status.message(), HasSubstr("--accept-freed-data"));
   }
@@ -301,6 +344,7 @@ TEST_P(RecoveryMembershipTest, RemovedNodeCanBeTheSurvivor) {
   ExpectFilledDirectory("/data/files");
 }
 
+INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryAfterReplacementTest, GetTestSeeds());
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryMembershipTest, GetTestSeeds());
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "recovery/inventory_cut.h"
+#include "shard/recovery/id_set.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/scenarios/simulated_recovery.h"
 
@@ -61,8 +62,7 @@ TEST_F(RecoveryMemoryTest, ShardThatGrowsStaysOfflineUntilItsNodeHasMemory) {
   EXPECT_EQ(test_.Lookup("/0/file"), ErrorCode::kOk);
 }
 
-// A known issue: a replica builds and retains the whole inventory, whatever its memory budget.
-TEST_F(RecoveryMemoryTest, KnownIssueInventoryHasNoReservation) {
+TEST_F(RecoveryMemoryTest, ReplicaHoldsOnlyOnePageOfIds) {
   test_.Mkdir("/data");
   test_.CreateFiles("/data", kFileCount);
   // Consecutive ids would be encoded as one range.
@@ -74,14 +74,37 @@ TEST_F(RecoveryMemoryTest, KnownIssueInventoryHasNoReservation) {
   recovery_.SetCallHook([&](const pb::ControlRequest& request) {
     if (request.cut().shard() == kFirstShard && request.cut().inventory().includes_ids()) {
       const Result<pb::ControlReply> reply = test_.cluster().ControlAt(leader_index, request);
-      if (reply.ok()) inventory_bytes = reply->cut().audit_part().total_bytes();
+      if (reply.ok()) {
+        inventory_bytes = std::max(inventory_bytes, reply->cut().audit_part().total_bytes());
+      }
     }
     return Status();
   });
   const Status status = RecoverOnFullNode();
   ASSERT_TRUE(status.ok()) << status.ToString();
   ASSERT_GT(inventory_bytes, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(inventory_bytes, uint64_t{kFileCount / 4}), "inventory_bytes");
+  EXPECT_LT(inventory_bytes, uint64_t{kFileCount / 4});
+}
+
+TEST_F(RecoveryMemoryTest, PagesHaveEachKeptAndErasedId) {
+  for (const std::string path : {"/first", "/second"}) {
+    test_.Mkdir(path);
+    test_.CreateFiles(path, kFileCount);
+  }
+  const auto cut = recovery::InventoryCut::Begin(recovery_);
+  ASSERT_TRUE(cut.ok());
+  pb::InventoryRequest request;
+  request.set_includes_ids(true);
+  const auto read_inventory = [&] {
+    return (*cut)->ReadInventories({{kFirstShard, request}})->front();
+  };
+  const std::vector<EntryId> ids = DecodeIdSet(read_inventory().ids(), SIZE_MAX);
+  ASSERT_EQ(ids.size(), 2 * (kFileCount + 1));
+  request.set_removed_ids(EncodeIdSet({ids.front()}));
+  const pb::ShardInventory inventory = read_inventory();
+  const auto second_directory = ids.begin() + kFileCount + 1;
+  EXPECT_EQ(inventory.erased_ids(), EncodeIdSet({ids.begin() + 1, second_directory}));
+  EXPECT_EQ(inventory.ids(), EncodeIdSet({second_directory, ids.end()}));
 }
 
 }  // namespace
