@@ -33,3 +33,4 @@ What it misses: a backup from the last 100 ms of commits before a power loss; an
 **Tests.** `OriginalMarkTest`, `PositionFileTest`, `InterruptedStartTest`, `tests/cluster/test_old_disks.py`, `tests/cluster/test_fuse_data_directory.py` and `LinuxFileSystemTest.IdentityOfAMarkedFileChangesWhenACopyOverwritesIt`.
 
 **Cost.** One block and one sync for each segment file. Without FIEMAP, a rename for each commit, which on NFS is a round trip, and no io_uring. `dd conv=notrunc` remains a block-level rollback.
+On FUSE, a position file of an unreleased build that named the inode counts as a copy once. 95d95ac wrote no such file.

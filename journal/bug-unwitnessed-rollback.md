@@ -41,6 +41,7 @@ now steps down after a pause of 480 ms (`FiveVoterRollbackTest`), which costs an
 That first version assumed that three voters were safe, and that only a pause mattered. A review by a developer, a model, refuted both in the simulator (`*SkipsTheTermOfTheWitness`). Replies that wait in a paused
 leader's socket make its quorum look recent, and a leader without a spare voter outlasts a partition of 1.9 s. So 480 ms without a quorum now count like a pause, and a leader of up to three voters then steps down if a voter is in recovery.
 That costs an election when the only follower restarts, or when one of the last three of five voters stalls for 480 ms.
+A tester of the fixes, a model, measured it: with five voters and syncs of 400 ms, a common pause of 0.7 s delays creates by 5.5 to 7.5 s instead of 1.5 s. Stepping down only after a voter has restarted could avoid that, and was not tried.
 
 **Still open.** The loss itself. By reasoning, a leader cannot notice a pause that also stops its monotonic clock.
 
