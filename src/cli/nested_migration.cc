@@ -5,6 +5,8 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/path.h"
+#include "ridgeway/entry.h"
 
 namespace ridgeway {
 
@@ -18,6 +20,7 @@ Result<double> MigrateNestedPartitions(ControlRequestSender send_request, const 
   pb::ControlRequest migration;
   migration.mutable_migrate()->set_destination(destination);
   double max_pause_ms = 0;
+  std::string long_path;
   for (std::vector<std::string> unlisted_paths = {path}; !unlisted_paths.empty();) {
     describe.set_path(std::move(unlisted_paths.back()));
     unlisted_paths.pop_back();
@@ -26,6 +29,10 @@ Result<double> MigrateNestedPartitions(ControlRequestSender send_request, const 
     if (parent.error() != 0)
       return Status(static_cast<ErrorCode>(parent.error()), parent.message());
     for (const std::string& nested_path : parent.boundary_paths()) {
+      if (nested_path.size() > kMaxPathBytes) {  // The cluster map has no route to it.
+        long_path = nested_path;
+        continue;
+      }
       migration.mutable_migrate()->set_path(nested_path);
       const Result<pb::ControlReply> reply = send_request(migration);
       if (reply.code() == ErrorCode::kNotFound || reply.code() == ErrorCode::kNotDirectory)
@@ -35,7 +42,11 @@ Result<double> MigrateNestedPartitions(ControlRequestSender send_request, const 
       unlisted_paths.push_back(nested_path);
     }
   }
-  return max_pause_ms;
+  if (long_path.empty()) return max_pause_ms;
+  return AddContext(
+      "all partitions have moved, except those with long paths; rename an ancestor of theirs to a "
+      "shorter path, and repeat the command",
+      MakePathLengthError(long_path, kMaxPathBytes));
 }
 
 }  // namespace ridgeway

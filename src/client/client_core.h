@@ -32,6 +32,8 @@ class ClientCore {
     dispatcher_.PrefetchState();
   }
 
+  size_t max_path_bytes() const { return max_path_bytes_; }  // Of a canonical path.
+
   // Returns a call with its operation, its canonical path and `requires_directory` set. Pass it to
   // StartCall.
   Result<Call*> CreateCall(Operation operation, std::string_view path);

@@ -11,7 +11,9 @@ namespace {
 
 void SendQuotaRequest(AsyncClient& client, std::string_view operation_name, std::string_view path,
                       pb::QuotaRequest quota, ResultCallback<Quota> done) {
-  Result<std::string> canonical_path = NormalizePath(path);
+  Result<std::string> canonical_path =
+      path.size() <= client.core().max_path_bytes() && IsCanonicalPath(path) ? std::string(path)
+                                                                             : NormalizePath(path);
   if (!canonical_path.ok()) {
     return client.core().DeliverLater(std::move(done),
                                       AddContext(operation_name, canonical_path.status()));

@@ -5,6 +5,7 @@ import errno
 import pytest
 
 import ridgeway
+from local_cluster import wait_until
 
 CHAIN = ("/" + "c" * 255) * 14
 
@@ -44,3 +45,45 @@ def test_import_refuses_a_long_path_without_its_parent(cluster, directory):
     result = cluster.run("import", "-", stdin=line.encode(), expected_status=1)
     assert "line 1" in result.stderr and "the limit is 4096" in result.stderr
     assert not cluster.export_entries(directory)
+
+
+@pytest.fixture
+def cluster_with_long_quota_path(create_cluster):
+    cluster = create_cluster()
+    cluster.run("admin", "balancer", "off")
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        for path in ("/inner", "/outer"):
+            client.mkdir(path + CHAIN, parents=True)
+        client.set_quota(f"/inner{CHAIN}", entries=100)
+        client.create(f"/inner{CHAIN}/file")
+        client.rename("/inner", f"/outer{CHAIN}/inner")
+    return cluster
+
+
+def test_restore_sets_a_quota_with_a_long_path(cluster_with_long_quota_path, create_cluster,
+                                               tmp_path):
+    cluster_with_long_quota_path.run("backup", tmp_path / "backup")
+    destination = create_cluster(node_count=1)
+    destination.run("restore", tmp_path / "backup")
+    with ridgeway.Client(destination.config_path, timeout=60) as client:
+        client.rename(f"/outer{CHAIN}/inner", "/inner")
+        assert client.get_quota(f"/inner{CHAIN}") is not None
+
+
+def test_migration_goes_on_after_a_partition_with_a_long_path(cluster_with_long_quota_path):
+    cluster = cluster_with_long_quota_path
+    for path in ("/a", "/z"):
+        cluster.run("mkdir", path)
+        cluster.run("admin", "migrate", path, "--to", 2)
+    cluster.run("admin", "migrate", "/", "--to", 3, expected_status=None)
+    for path in ("/a", "/z"):
+        assert cluster.run_json("route", f"{path}/file")["shard"] == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the cluster map has no route to a partition with a long path")
+def test_migration_moves_a_nested_partition_with_a_long_path(cluster_with_long_quota_path):
+    cluster = cluster_with_long_quota_path
+    cluster.run("admin", "migrate", "/", "--to", 3)
+    wait_until(lambda: [shard["id"] for shard in cluster.get_status()["shards"]
+                        if shard["partition_count"]] == [3], "all partitions on shard 3")

@@ -57,7 +57,10 @@ Status WriteQuotas(ClusterCut& cut, BackupWriter& writer) {
 }
 
 Status RestoreQuotas(Session& session, const std::vector<pb::Quota>& quotas) {
-  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  if (quotas.empty()) return Status();
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  config.allow_long_paths = true;
+  RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config));
   std::vector<const pb::Quota*> missing_quotas;
   const auto compare_quota = [&](AsyncClient& async_client, size_t index, StatusCallback done) {
     const pb::Quota* quota = &quotas[index];
