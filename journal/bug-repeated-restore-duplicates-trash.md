@@ -11,7 +11,8 @@ its purge delivered the locations of live files.
 location would keep a backup whose own files share one from resuming.
 
 **Fix.** Before `--merge` creates trashed trees, it finds the backup's locations that the cluster has at a path where the backup does not, live or in
-a newer tree of the trash. It skips and names each tree with such a location, unless the tree is still staged. With the queue on, it refuses as before.
+a newer tree of the trash. It skips and names each tree with such a location. If the tree is still staged it refuses; at first it went on silently,
+as a tester of the fix, a model, found. With the queue on, it refuses as before.
 
 **Tests.** `test_merge_skips_a_tree_that_a_user_has_restored` fails without the fix. `test_merge_resumes_a_backup_whose_own_files_share_a_location`
 guards against a refusal.

@@ -116,3 +116,23 @@ def test_merge_resumes_a_backup_whose_own_files_share_a_location(create_cluster,
         client.purge_trash(next(tree.id for tree in client.list_trash() if tree.path == "/second"))
         target.run("restore", tmp_path / "backup", "--merge")
         assert sorted(tree.path for tree in client.list_trash()) == ["/first", "/second"]
+
+
+def test_merge_refuses_a_staged_tree_whose_location_is_live(create_cluster, tmp_path):
+    source, target = create_cluster(node_count=1), create_cluster(node_count=1)
+    with ridgeway.Client(source.config_path, timeout=60) as client:
+        client.mkdir("/data")
+        client.create("/data/file", locations=[(17, 1)])
+        client.remove_tree("/data")
+        tree_id = client.list_trash()[0].id
+    source.run("backup", tmp_path / "backup")
+    staged_path = f"/.ridgeway-restored-trash-{source.get_status()['cluster_id']}/{tree_id}"
+    with ridgeway.Client(target.config_path, timeout=60) as client:
+        client.mkdir(staged_path, parents=True)  # As an interrupted restore leaves it.
+        for path in (f"{staged_path}/file", "/copy"):
+            client.create(path, locations=[(17, 1)])
+        refusal = target.run("restore", tmp_path / "backup", "--merge", expected_status=1)
+        assert f"17:1 of the staged tree {staged_path}" in refusal.stderr
+        target.run("rm", "-r", "--permanent", staged_path)
+        target.run("restore", tmp_path / "backup", "--merge")
+        assert not client.list_trash() and [entry.name for entry in client.list("/")] == ["copy"]

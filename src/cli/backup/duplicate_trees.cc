@@ -84,9 +84,15 @@ Status SkipDuplicateTrees(Session& session, const BackupReader& backup, RestoreS
   for (const StagedTree& tree : trees) {
     const auto moved = moved_location_by_tree_id.find(tree.id);
     if (moved == moved_location_by_tree_id.end()) continue;
-    // A tree that is still staged has not been in the trash, so nobody has restored it.
     Status staged_status = client->Lookup(JoinPath(staging_path, tree.id)).status();
-    if (staged_status.ok()) continue;
+    if (staged_status.ok()) {
+      return Status(
+          ErrorCode::kExists,
+          fmt::format(
+              "another file has the location {}:{} of the staged tree {}; remove that tree with "
+              "'ridgeway rm -r --permanent' while the garbage queue is off, and repeat the restore",
+              moved->second.server, moved->second.object, JoinPath(staging_path, tree.id)));
+    }
     if (staged_status.code() != ErrorCode::kNotFound) return staged_status;
     PrintMessage(fmt::format(
         "warning: skipping {} of the backup's trash, because another file now has its location "
