@@ -281,3 +281,14 @@ Two runs of 7b1cf93 on a busy host failed, so `.ci/run` does not call it yet. Ne
   The other run had 0.9 ms in both phases. The cause is not traced.
 
 A run takes 12 minutes, and uses about four cores. So CI should build the sanitizer preset and lint beside it, under `chrt --idle`.
+
+### Two wrong turns with that miss
+
+- The observed leader has the overloaded leader as a follower, and an overdue read round waits 1 ms. But rounds to all voters did not lower the p99.
+- On a loaded host, an echo through the cores of the observed leader and its other follower rose as much as the lookups, while the control on
+  the client's core did not. A reviewer, a model, showed that such a control also excuses a leader that is itself busy, so it was dropped.
+
+### Runs on an oversubscribed host
+
+Of three runs of 932e965 at load averages of 30 to 77 on 32 cores, one passed every check. Two did not settle within 90 s of a fault. That repeats on two
+busy cores, where a build with extra logging showed the cause: a node that gets under a quarter of the CPU time that it needs declines its leadership, by design.
