@@ -18,6 +18,8 @@ RepairPlan PlanGarbageConfiguration(const PartitionGraph& graph) {
   for (const pb::ShardInventory& inventory : graph.inventories()) {
     if (!inventory.recovery().is_offline()) continue;
     *plan.AddRepair(inventory.shard()).mutable_configure_garbage() = newest;
+    if (!inventory.recovery().is_unreported())
+      plan.AddRepair(inventory.shard()).set_skip_counters(true);
   }
   return plan;
 }

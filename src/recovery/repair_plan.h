@@ -32,6 +32,7 @@ struct RepairPlan {
 
 // garbage_repairs.cc
 // Gives the offline shards the newest garbage settings, and the suspensions of the online shards.
+// Adds Repair.skip_counters if an earlier release began the recovery.
 RepairPlan PlanGarbageConfiguration(const PartitionGraph& graph);
 
 // transaction_repairs.cc

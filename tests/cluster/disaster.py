@@ -2,10 +2,14 @@
 
 from __future__ import annotations
 
+import re
+import subprocess
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import Iterator
 
 import ridgeway
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LocalCluster, get_program_path, wait_until
 
 FILE_COUNT = 200
 
@@ -18,6 +22,24 @@ def remove_nodes_and_start_others(cluster: LocalCluster, node_numbers: list[int]
         directory.rename(directory.with_suffix(".lost"))
     cluster.run("cluster", "start", "--directory", cluster.directory, "--timeout", 2,
                 expected_status=1)
+
+
+@contextmanager
+def run_additional_nodes(cluster: LocalCluster, template_node: int, count: int) -> Iterator[None]:
+    template = (cluster.get_node_directory(template_node) / "node.toml").read_text()
+    settings = re.sub(r"(?m)^(\w+_address|failure_domain|data_directory) = .*\n", "", template)
+    with ExitStack() as stack:
+        for number in range(cluster.node_count + 1, cluster.node_count + 1 + count):
+            directory = cluster.directory / f"additional-node-{number}"
+            directory.mkdir()
+            port = cluster.get_node_port(number)
+            (directory / "node.toml").write_text(
+                f'listen_address = "127.0.0.1:{port}"\nmetrics_address = "127.0.0.1:{port + 1}"\n'
+                f'failure_domain = "local-{number}"\ndata_directory = "data"\n{settings}')
+            process = stack.enter_context(subprocess.Popen(
+                [get_program_path("ridgewayd"), "--config", directory / "node.toml"]))
+            stack.callback(process.kill)
+        yield
 
 
 class Disaster:

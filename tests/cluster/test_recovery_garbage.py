@@ -1,8 +1,10 @@
 """`admin recover-shard` and the owners of locations."""
 
+import time
+
 import pytest
 
-from disaster import Disaster
+from disaster import Disaster, run_additional_nodes
 from local_cluster import wait_until
 
 
@@ -64,3 +66,41 @@ def test_files_may_share_a_location_while_the_queue_is_off(disaster):
     disaster.stop_survivor()
     disaster.lose_majority()
     assert recover_shards(disaster, disaster.get_groups_without_majority()) == []
+
+
+def lose_shard_with_shared_location(disaster):
+    for path in ["/lost/original", "/other/copy"]:
+        disaster.client.create(path, locations=[(7, 1)])
+    disaster.stop_survivor()
+    disaster.lose_majority()
+    return disaster.get_groups_without_majority()
+
+
+def test_recovery_names_the_files_that_share_a_location_while_the_queue_is_off(disaster):
+    disaster.cluster.run("garbage", "enable")
+    disaster.cluster.run("garbage", "disable")
+    groups = lose_shard_with_shared_location(disaster)
+    result = disaster.cluster.run_json("admin", "recover-shard", *groups, "--accept-data-loss")
+    for path in ["/lost/original", "/other/copy"]:
+        assert any(path in warning for warning in result["warnings"])
+
+
+def test_only_the_recovery_ends_its_suspension_also_on_a_new_shard(disaster):
+    cluster, client = disaster.cluster, disaster.client
+    cluster.run("garbage", "enable")
+    groups = lose_shard_with_shared_location(disaster)
+    recover_shards(disaster, groups, expected_status=1)
+    with run_additional_nodes(cluster, disaster.survivor, count=3):
+        wait_until(lambda: len(cluster.get_status()["shards"]) == 6, "a new shard")
+        cluster.run("admin", "migrate", "/lost", "--to", 6, "--timeout", 60)
+        client.create("/lost/obsolete", locations=[(7, 2)])
+        client.delete("/lost/original")
+        client.delete("/lost/obsolete")
+        cluster.run("status", "--wait", "--timeout", 120)
+        deadline = time.monotonic() + 3
+        while time.monotonic() < deadline:
+            assert not client.read_garbage().locations
+        refusal = cluster.run("garbage", "resume", "recover-shard", expected_status=1)
+        assert "'ridgeway admin recover-shard' again" in refusal.stderr
+        recover_shards(disaster, groups)
+        assert wait_until(lambda: client.read_garbage().locations, "garbage") == [(7, 2)]

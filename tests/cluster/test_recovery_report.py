@@ -2,7 +2,7 @@
 
 import ridgeway
 
-from disaster import remove_nodes_and_start_others
+from disaster import Disaster, remove_nodes_and_start_others
 
 
 def test_report_names_the_trash_of_a_shard_without_directories(create_cluster):
@@ -19,3 +19,16 @@ def test_report_names_the_trash_of_a_shard_without_directories(create_cluster):
     output = cluster.run("admin", "recover-shard", 0, 1, 2, 3, "--accept-data-loss").stdout
     assert "shard 2 is recovered; its writes" in output
     assert "below:\n  the trash\nshard 3 is recovered, and owns no directory" in output
+
+
+def test_report_covers_an_old_file_that_was_renamed_into_the_shard(create_cluster):
+    disaster = Disaster(create_cluster(node_count=5))
+    disaster.stop_survivor()
+    disaster.client.rename("/other/0", "/lost/renamed")
+    disaster.client.update("/lost/renamed", size=1)
+    disaster.cluster.run("admin", "check")
+    disaster.lose_majority()
+    result = disaster.cluster.run("admin", "recover-shard", *disaster.get_groups_without_majority(),
+                                  "--accept-data-loss")
+    assert disaster.client.lookup_many(["/other/0", "/lost/renamed"]) == [None, None]
+    assert "may be missing at both paths; compare with a backup" in result.stdout

@@ -88,6 +88,12 @@ std::vector<std::string> ListWarnings(const RecoveryResult& result) {
         "a collector may also have freed the data of other files that had left a recovered shard; "
         "a shard remembers only its latest freed locations, and none after --allow-empty");
   }
+  for (const std::string& path : result.conflicts.allowed_shared_paths) {
+    warnings.push_back(fmt::format(
+        "another file has one of the locations of {}; if one of them had been deleted, delete it "
+        "again, and purge it from the trash, before you enable the garbage queue",
+        QuoteIfNeeded(path)));
+  }
   if (result.report.may_lack_garbage_settings) {
     warnings.emplace_back(
         "every shard was recovered, so a change of the garbage settings may be lost; check "
@@ -147,6 +153,11 @@ std::string FormatText(const RecoveryResult& result) {
     text += fmt::format("revoked nodes: {}\n", fmt::join(result.revoked_nodes, ", "));
   }
   for (const auto& [id, shard] : result.report.shards) text += FormatShard(id, shard);
+  if (!result.report.shards.empty()) {
+    text +=
+        "a file or a tree of any age that was renamed into a recovered shard in that time may be "
+        "missing at both paths; compare with a backup\n";
+  }
   for (const auto& [name, explanation, path] : ListFindings(result)) {
     text += fmt::format("{}: {}: {}\n", name, QuoteIfNeeded(path), explanation);
   }

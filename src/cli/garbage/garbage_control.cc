@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "cli/wait.h"
 #include "protocol/garbage_messages.h"
+#include "shard/recovery/suspension.h"
 
 namespace ridgeway {
 namespace {
@@ -166,9 +167,11 @@ Status ResumeGarbageDelivery(Session& session, std::string_view reason,
                              const std::set<ShardId>& skipped_shards) {
   pb::GarbageRequest request;
   request.mutable_command()->set_resume(std::string(reason));
+  Status status = SendUntilAnswered(session, request, skipped_shards).status();
+  if (reason == kRecoverySuspension) return status;
   return AddContext(
       fmt::format("garbage delivery stays suspended until 'ridgeway garbage resume {}'", reason),
-      SendUntilAnswered(session, request, skipped_shards).status());
+      status);
 }
 
 Result<QueueEnds> WaitForQueueEnds(Session& session) {

@@ -110,7 +110,7 @@ Result<LocationConflicts> RecoveryGuard::FindLocationConflicts(
   conflicts.has_collectable_locations = true;
   RIDGEWAY_RETURN_IF_ERROR(AddConflictingPaths(session_, recovered, conflicts));
   if (!GetNewestSettings(queues).enabled())
-    conflicts.shared_paths.clear();  // Files may then share.
+    conflicts.allowed_shared_paths.merge(conflicts.shared_paths);
   return conflicts;
 }
 

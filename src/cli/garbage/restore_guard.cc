@@ -11,6 +11,7 @@
 #include "cli/interrupt.h"
 #include "cli/output.h"
 #include "cli/wait.h"
+#include "shard/recovery/suspension.h"
 
 namespace ridgeway {
 namespace {
@@ -163,6 +164,12 @@ Status RestoreGuard::CreateFiles(std::string_view scope_name, LocationPredicate 
 }
 
 Status ResumeAfterInterruption(Session& session, std::string_view reason) {
+  if (reason == kRecoverySuspension) {
+    return MakeArgumentError(
+        "the queue may have locations of existing files until the recovery is complete; run "
+        "'ridgeway admin recover-shard' again, which ends the suspension {}",
+        reason);
+  }
   if (reason.starts_with(kReasonPrefix)) {
     RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
     RIDGEWAY_ASSIGN_OR_RETURN(cancelled_count, CancelLocationsOfExistingFiles(

@@ -1,10 +1,12 @@
 #include "shard/migration/migration.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include "base/coverage.h"
 #include "namespace/quota.h"
 #include "shard/migration/inline_entries.h"
+#include "shard/recovery/suspension.h"
 
 namespace ridgeway {
 namespace {
@@ -56,6 +58,9 @@ pb::ShardRequest Migration::MakeImportRequest(const Partition& partition) const 
   request.set_entry_bytes(context_.estimate_partition_bytes(partition));
   pb::ImportIntent& staged = *request.mutable_command()->mutable_prepare()->mutable_staged();
   staged.set_merges_into_parent(partition.created_by_rename);
+  staged.set_has_recovery_suspension(absl::c_linear_search(
+      context_.state.name_space.store().garbage_queue().header().suspensions(),
+      kRecoverySuspension));
   pb::GarbageRange& root = *staged.mutable_root();
   root.set_directory_key(partition.directory_key);
   root.set_first_hash(partition.range.first);

@@ -6,6 +6,7 @@
 #include "namespace/moved_entries.h"
 #include "namespace/nesting.h"
 #include "namespace/quota.h"
+#include "shard/recovery/suspension.h"
 #include "shard/state/apply_command.h"
 
 // The prepare step of each kind of intent. A repeated prepare returns the existing intent.
@@ -237,6 +238,10 @@ CommandResult ApplyPrepare(ShardState& state, const pb::Intent& intent) {
                                                   : CheckImport(state, intent, is_new);
   if (result.reply.outcome() != pb::ShardReply::OK) return result;
   if (is_new && intent.has_subtree()) CancelHandovers(state.name_space, intent.subtree().prefix());
+  if (is_new && intent.staged().has_recovery_suspension() &&
+      state.name_space.partitions().size() == 0) {
+    state.name_space.store().garbage_queue().Suspend(kRecoverySuspension);
+  }
   const pb::Intent& stored =
       is_new ? state.AddIntent(ReserveStreamKeys(state.name_space, intent)) : *existing;
   result.reply.set_id(stored.id());

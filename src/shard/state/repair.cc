@@ -138,6 +138,20 @@ void ConfigureGarbage(GarbageQueue& queue, const pb::GarbageQueueHeader& header)
   for (const std::string& reason : header.suspensions()) queue.Suspend(reason);
 }
 
+void SkipFileVersions(pb::RecoveryState& recovery) {
+  recovery.set_version_increment(recovery.version_increment() + tree::kRecoveredVersionIncrement);
+  recovery.clear_unraised_ranges();
+}
+
+// The state does not tell how many incarnations the survivor has missed.
+void SkipCounters(ShardState& state) {
+  for (uint64_t count = 0; count < state.recovery.incarnation(); ++count) {
+    state.name_space.store().SkipGarbageSequences(kSkippedNumberCount);
+    SkipFileVersions(state.recovery);
+  }
+  state.recovery.set_is_unreported(true);
+}
+
 void AcknowledgeReport(pb::RecoveryState& recovery, uint64_t incarnation) {
   if (recovery.is_offline() || recovery.incarnation() != incarnation) return;
   recovery.clear_is_unreported();
@@ -183,6 +197,8 @@ void ApplyOfflineRepair(ShardState& state, const pb::Repair& repair) {
       return state.recovery.add_findings()->CopyFrom(repair.add_finding());
     case pb::Repair::kConfigureGarbage:
       return ConfigureGarbage(name_space.store().garbage_queue(), repair.configure_garbage());
+    case pb::Repair::kSkipCounters:
+      return SkipCounters(state);
     case pb::Repair::kGoOnline:
       state.recovery.clear_lost_and_found_id();
       return state.recovery.set_is_offline(false);
@@ -275,8 +291,7 @@ void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
     if (!begin.has_committed_issue_time_us() && !begin.is_new_shard()) continue;
     state.name_space.store().SkipGarbageSequences(kSkippedNumberCount);
     if (begin.is_new_shard()) continue;
-    recovery.set_version_increment(recovery.version_increment() + tree::kRecoveredVersionIncrement);
-    recovery.clear_unraised_ranges();
+    SkipFileVersions(recovery);
   }
   if (begin.controller_recovery_time_s() != 0 && !IsBugInjected("recovery_reuses_ids")) {
     SkipNumbersByTime(state, begin);
