@@ -20,7 +20,9 @@ process checks the refuser's evidence without superseding anything, and exits wi
 **Rejected.** Ordering boots by their first packet or by wall time: a delayed packet or a clock that was set back would fence an honest restart. Fencing only at the
 witnesses: with five voters, a leader that missed the replacement counts the old process together with a witness. Discarding the loser's files: they may have the newer log.
 
-**Failed attempt.** The probe first went directly to the other process. Without a link between the two, both kept running, and the map's address alternated.
+**Failed attempts.** The probe first went directly to the other process. Without a link between the two, both kept running, and the map's address alternated.
+The pin first compared the addresses of connections. A tester of the fix, a model, named second addresses of the hosts as seeds, so each process had two, and the
+cluster never served. Each message now carries a hash of its sender's advertised address (`PeerMessengerTest`).
 
 **What stays undecidable.** A process that reaches no node that has seen the other one gets the messages of an honest restart during an outage, which must resume
 (bug-unwitnessed-rollback.md). That needs a block-level clone, five voters of which one missed the move, or a group with one voter. A process that stays cut off while 256 further
@@ -30,4 +32,4 @@ boots are superseded is accepted again. Two clones of a running virtual machine 
 `VoteFloorFromTheLeaderDoesNotHideAVoterFromItsRecovery` now has four voters, since with three the leader alone no longer ends a recovery.
 
 **Cost.** A recovery from a copy takes up to three more ticks, and with three voters needs a direct link to both others. A node that moves within a second of a power
-loss waits for the rest of that second. Two Raft messages, three node messages, and format 3 of the node metadata.
+loss waits for the rest of that second. Two Raft messages, three node messages, four bytes in each message between nodes, and format 3 of the node metadata.

@@ -5,7 +5,7 @@
 namespace ridgeway {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 
 }  // namespace
 
@@ -15,6 +15,7 @@ void AppendEnvelope(const PeerEnvelope& envelope, std::string& output) {
   AppendFixed(envelope.cluster_id, output);
   AppendFixed(envelope.sender, output);
   AppendFixed(envelope.receiver, output);
+  AppendFixed(envelope.address_hash, output);
 }
 
 std::optional<PeerEnvelope> ConsumeEnvelope(std::string_view& message) {
@@ -23,7 +24,8 @@ std::optional<PeerEnvelope> ConsumeEnvelope(std::string_view& message) {
   const PeerEnvelope envelope{.channel = reader.ReadFixed<PeerChannel>(),
                               .cluster_id = reader.ReadFixed<uint64_t>(),
                               .sender = reader.ReadFixed<NodeId>(),
-                              .receiver = reader.ReadFixed<NodeId>()};
+                              .receiver = reader.ReadFixed<NodeId>(),
+                              .address_hash = reader.ReadFixed<uint32_t>()};
   if (!reader.ok()) return std::nullopt;
   message = reader.remaining();
   return envelope;

@@ -27,6 +27,8 @@ struct PeerEnvelope {
   uint64_t cluster_id = 0;
   NodeId sender = kNoNode;
   NodeId receiver = kNoNode;
+  // Of the sender's advertised address. A connection may reach the same process at another one.
+  uint32_t address_hash = 0;
 };
 
 void AppendEnvelope(const PeerEnvelope& envelope, std::string& output);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/coverage.h"
+#include "base/name_hash.h"
 
 namespace ridgeway {
 namespace {
@@ -27,7 +28,8 @@ PeerMessenger::PeerMessenger(EventLoop& loop, PeerNetwork& network, Handler& han
       handler_(handler),
       cluster_id_(cluster_id),
       local_node_(local_node),
-      local_address_(local_address) {}
+      local_address_(local_address),
+      local_address_hash_(static_cast<uint32_t>(HashName(cluster_id, local_address.ToString()))) {}
 
 void PeerMessenger::SendOnChannel(NodeId peer, PeerPriority priority, PeerChannel channel,
                                   std::string_view prefix, std::string_view body) {
@@ -56,7 +58,7 @@ void PeerMessenger::SendNodeMessage(const Address& address, const pb::NodeMessag
 void PeerMessenger::Transmit(const Address& address, NodeId receiver, PeerPriority priority,
                              PeerChannel channel, std::string_view prefix, std::string_view body) {
   header_.clear();
-  AppendEnvelope({channel, cluster_id_, local_node_, receiver}, header_);
+  AppendEnvelope({channel, cluster_id_, local_node_, receiver, local_address_hash_}, header_);
   header_.append(prefix);
   network_.Send(address, priority, header_, body);
 }
@@ -95,13 +97,13 @@ void PeerMessenger::Receive(const Address& sender_address, std::string_view mess
                     notice.SerializeAsString());
   }
   const TimePoint now = loop_.Now();
-  if (sender_address != sender.pin.address && now < sender.pin.expiry_time) {
+  if (envelope->address_hash != sender.pin.address_hash && now < sender.pin.expiry_time) {
     ++dropped_message_count_;
     return handler_.OnAddressConflict(
         envelope->sender, sender_address, sender.pin.address,
         envelope->channel == PeerChannel::kNode ? message : std::string_view());
   }
-  sender.pin = {sender_address, now + kAddressPinDuration};
+  sender.pin = {envelope->address_hash, sender_address, now + kAddressPinDuration};
   sender.current = sender_address;
   sender.is_from_peer = true;
   handler_.OnMessage(envelope->channel, envelope->sender, sender_address, message);

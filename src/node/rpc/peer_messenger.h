@@ -92,9 +92,10 @@ class PeerMessenger final : public raft::Transport {
   std::vector<NodeId> FindNodesAt(const Address& address) const;
 
  private:
-  // The only address from which a peer's messages are accepted until `expiry_time`.
+  // The only advertised address with which a peer's messages are accepted until `expiry_time`.
   struct AddressPin {
-    Address address;
+    uint32_t address_hash = 0;  // See PeerEnvelope.
+    Address address;            // Of the last message's connection.
     TimePoint expiry_time;
   };
 
@@ -117,6 +118,7 @@ class PeerMessenger final : public raft::Transport {
   const uint64_t cluster_id_;
   const NodeId local_node_;
   const Address local_address_;
+  const uint32_t local_address_hash_;
   absl::flat_hash_map<NodeId, PeerAddress> addresses_;
   std::set<std::pair<NodeId, NodeId>> revoked_ranges_;
   std::string header_;
