@@ -7,4 +7,5 @@ Found by a tester of the trash's fixes, a model. `bug-trash-purged-with-free-mem
 | A long garbage delay | A purged location must stay in memory for the delay, and a purge before the shortage is not permitted. Only a queue on disk would free it | `FullTrashRefusesNoCreateDuringALongDelay` |
 | The trash's shard has no leader | A purge is a write. The missing replicas may have restored the tree, and `recover-shard` needs the survivor's whole state. Only unloading that replica would free it | `TrashOfALeaderlessShardBlocksNoOtherShard` |
 
-Neither of those two designs was coded.
+Neither of those two designs was coded. The trash of a leaderless shard now shares the reserve of 4% with the delayed locations, unless a replica
+is loading. That bridges a short outage, and the purge after it returns the memory. In a long one, creates still fail once they have used the reserve, as the test shows.

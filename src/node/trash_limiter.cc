@@ -15,7 +15,7 @@ namespace {
 constexpr double kMinPurgeFraction = 0.005;
 // The part of the memory limit by which a snapshot may exceed the capacity if no purge prevents it.
 constexpr double kSnapshotReserveFraction = 0.07;
-// The same for the locations that wait for a long garbage delay.
+// The same for the locations that wait for a long garbage delay, and trees that wait for a leader.
 constexpr double kGarbageReserveFraction = 0.04;
 
 // In one round, which bounds its time on the event loop.
@@ -39,7 +39,8 @@ struct TrashLimiter::ReplicaSurvey {
   uint64_t purgeable_bytes = 0;
   uint64_t delayed_trash_bytes =
       0;  // Of trashed locations that a purge would queue for a long delay.
-  uint64_t delayed_garbage_bytes = 0;  // Of such locations that are queued.
+  uint64_t delayed_garbage_bytes = 0;   // Of such locations that are queued.
+  uint64_t leaderless_trash_bytes = 0;  // Purgeable once their shards have leaders.
   bool is_loading = false;
   bool is_reclaiming = false;
   bool has_unmeasured_trash = false;
@@ -78,6 +79,10 @@ uint64_t TrashLimiter::GetExemptGarbageBytes() const {
   return std::min(delayed_garbage_bytes_, GetGarbageReserveBytes());
 }
 
+uint64_t TrashLimiter::GetExemptBytes() const {
+  return std::min(delayed_garbage_bytes_ + leaderless_trash_bytes_, GetGarbageReserveBytes());
+}
+
 TrashLimiter::ReplicaSurvey TrashLimiter::SurveyReplicas(
     const std::vector<raft::GroupStatus>& groups) const {
   ReplicaSurvey survey;
@@ -109,6 +114,8 @@ TrashLimiter::ReplicaSurvey TrashLimiter::SurveyReplicas(
       } else {
         survey.transient_bytes += state_bytes;
       }
+    } else {
+      survey.leaderless_trash_bytes += trash.GetPurgeableBytes();
     }
   }
   return survey;
@@ -121,6 +128,7 @@ void TrashLimiter::RelieveShortage(const ReplicaSurvey& survey, int64_t free_byt
       {static_cast<int64_t>(survey.state_bytes), free_bytes, static_cast<int64_t>(required_bytes)});
   const uint64_t previous_exempt_bytes = GetExemptGarbageBytes();
   delayed_garbage_bytes_ = survey.delayed_garbage_bytes;
+  leaderless_trash_bytes_ = survey.is_loading ? 0 : survey.leaderless_trash_bytes;
   const uint64_t exemptible_bytes =
       std::min(survey.delayed_trash_bytes, GetGarbageReserveBytes() - GetExemptGarbageBytes());
   const bool is_stalled =

@@ -34,6 +34,8 @@ class TrashLimiter {
   // it that may exceed the node's capacity, so that creates go on meanwhile.
   uint64_t delayed_garbage_bytes() const { return delayed_garbage_bytes_; }
   uint64_t GetExemptGarbageBytes() const;
+  // Adds the trash of the shards without a leader, which shares that reserve.
+  uint64_t GetExemptBytes() const;
 
   // A snapshot with which the node's states would exceed this size must wait for a purge.
   uint64_t GetMaxStateBytes() const;
@@ -70,6 +72,7 @@ class TrashLimiter {
   ShortageDetector shortages_{memory_limit_bytes_};
   uint64_t purgeable_bytes_ = 0;
   uint64_t delayed_garbage_bytes_ = 0;
+  uint64_t leaderless_trash_bytes_ = 0;
   uint64_t previous_trash_bytes_ = 0;
   size_t stalled_sample_count_ = 0;
   bool may_exceed_capacity_ = false;  // No purge makes the refused snapshot fit.

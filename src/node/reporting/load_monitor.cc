@@ -74,7 +74,7 @@ void LoadMonitor::TakeSample() {
       trash_limiter_.GetMaxStateBytes(),
       std::max<int64_t>(static_cast<int64_t>(state_bytes) + memory_account_.state_headroom_bytes(),
                         0)));
-  memory_account_.SetExemptBytes(trash_limiter_.GetExemptGarbageBytes());
+  memory_account_.SetExemptBytes(trash_limiter_.GetExemptBytes());
   if (trash_limiter_.purgeable_bytes() > 0) memory_account_.ClearHysteresis();
   MemoryBudget budget = memory_account_.GetBudget();
   budget.eventual_growth_bytes += trash_limiter_.purgeable_bytes();

@@ -428,7 +428,7 @@ TEST_F(QuotaGarbageTest, QuotaProtectsTheTrashOfOthers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ListTrashedPaths(), testing::Contains("/other")), "/other");
 }
 
-// A known issue: a purge is a write, so it needs the shard's leader.
+// A known issue: a purge is a write, so it needs the shard's leader. Creates have only a reserve.
 TEST_F(TrashMemoryTest, TrashOfALeaderlessShardBlocksNoOtherShard) {
   std::map<ShardId, std::set<size_t>> nodes_by_shard;
   VisitReplicas(test_.cluster(), [&](size_t index, raft::Group&, const Replica& replica) {
@@ -447,6 +447,9 @@ TEST_F(TrashMemoryTest, TrashOfALeaderlessShardBlocksNoOtherShard) {
   for (const size_t index : lost_indexes) cluster->GetMachine(index).Kill();
   extra_bytes = kLimitBytes * 86 / 100 - MeasureFullestNode();
   test_.simulator().RunFor(15s);
+  EXPECT_EQ(CreateLargeFiles("/within-reserve", 50), 0);
+  CreateLargeFiles("/beyond-reserve", 300);
+  EXPECT_LT(MeasureFullestNode(), kLimitBytes * 93 / 100);
   const ErrorCode create_code = test_.Wait(test_.StartCreate("/refused"));
   ASSERT_THAT(create_code, testing::AnyOf(kOk, kNoSpace));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, kOk), "create_code");
