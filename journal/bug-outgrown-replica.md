@@ -19,11 +19,14 @@ statistics and the sizes of the page heaps, showed no leak, but a cycle. The fol
 the follower resumed. Then 1.3 MiB of entries took up to 9 MiB: the spares again, an arena of 2 MiB for each replica, and 2 MiB of log reads for each. These amounts do not
 shrink with the limit, while the 7% above the threshold do.
 
-| Attempt | Peak in MiB, 8 s after the suspension |
+| Attempt | Peak in MiB, 4 to 8 s after the suspension |
 | --- | --- |
 | None | 122.8 to 126.5, in 12 starts |
 | Resuming only with 13 MiB free (rejected) | 125 to 129, in 4 runs |
-| No spare arenas within 64 MiB of the limit, and a reserve of up to 8 MiB for limits below 256 MiB | 111.5 to 118.0, in 16 starts |
+| No spare arenas within 64 MiB of the limit, and a reserve of up to 8 MiB for limits below 256 MiB | 111.5 to 121.5, in 24 starts |
+| Also log reads of 256 KiB on small nodes | 112.8 to 120.3, in 58 starts |
+
+The follower now resumes only below 111 MiB. It then adds at most about 6 MiB of arenas and 6 MiB of log entries.
 
 The peaks of `test_random_operations_on_full_nodes` fell from 118–120 to 110–113 MiB. A node of 128 MiB holds 3% fewer entries. Within 64 MiB of its limit, any node's event
 loop takes the page faults of new arenas itself. The reserve does not grow with the number of replicas.

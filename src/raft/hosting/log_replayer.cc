@@ -4,11 +4,6 @@
 #include "base/coverage.h"
 
 namespace ridgeway::raft {
-namespace {
-
-constexpr size_t kReadBytes = 1 << 20;
-
-}  // namespace
 
 std::optional<LogEntry> LogReplayer::TakeEntry(LogIndex index, LogIndex last_index) {
   while (!entries_.empty() && entries_.front().index < index) entries_.pop_front();
@@ -33,7 +28,7 @@ void LogReplayer::StartRead(LogIndex first_index, LogIndex last_index) {
     if (entries.ok()) std::ranges::move(*entries, std::back_inserter(entries_));
     on_read_(entries.status(), read_first_index_);
   };
-  log_.ReadEntries(group_, first_index, last_index, kReadBytes, guard_.Wrap(finish_read));
+  log_.ReadEntries(group_, first_index, last_index, read_bytes_, guard_.Wrap(finish_read));
 }
 
 }  // namespace ridgeway::raft

@@ -8,14 +8,14 @@
 namespace ridgeway::raft {
 
 // Streams the committed entries of one group from the shared log after a restart. It reads ahead of
-// its caller by a few MiB, whatever the length of the log.
+// its caller by about twice `read_bytes`, whatever the length of the log.
 class LogReplayer {
  public:
   // Runs after each read. An error names the `first_index` of that read.
   using Callback = absl::AnyInvocable<void(const Status&, LogIndex first_index)>;
 
-  LogReplayer(SharedLog& log, GroupId group, Callback on_read)
-      : log_(log), group_(group), on_read_(std::move(on_read)) {}
+  LogReplayer(SharedLog& log, GroupId group, size_t read_bytes, Callback on_read)
+      : log_(log), group_(group), read_bytes_(read_bytes), on_read_(std::move(on_read)) {}
 
   // Returns the entry `index`, or nothing if the caller must wait for the callback. Reads no entry
   // after `last_index`. `index` never decreases.
@@ -28,6 +28,7 @@ class LogReplayer {
 
   SharedLog& log_;
   const GroupId group_;
+  const size_t read_bytes_;
   Callback on_read_;
   std::deque<LogEntry> entries_;   // Consecutive.
   LogIndex read_first_index_ = 0;  // Of the latest read.

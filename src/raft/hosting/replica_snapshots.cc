@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kWriteRetryDelay = 2s;
 constexpr Duration kMaxCompactionDelay = 60s;
 constexpr double kOverdueFactor = 1.25;
+constexpr size_t kMinReplayReadBytes = 256 << 10;
+constexpr size_t kMaxReplayReadBytes = 1 << 20;
 
 // A shorter shortage ends with the node's next measurement of its memory.
 constexpr Duration kSuspensionDelay = 500ms;
@@ -59,7 +61,10 @@ ReplicaSnapshots::ReplicaSnapshots(HostContext& host, Consensus& consensus,
       state_machine_(state_machine),
       on_changed_(std::move(on_changed)),
       store_(host.loop, host.file_system, *host.log, host.options, state_.group, *this),
-      replayer_(*host.log, state_.group, std::bind_front(&ReplicaSnapshots::OnEntriesRead, this)),
+      replayer_(
+          *host.log, state_.group,
+          std::clamp(host.options.max_cached_bytes / 2, kMinReplayReadBytes, kMaxReplayReadBytes),
+          std::bind_front(&ReplicaSnapshots::OnEntriesRead, this)),
       replay_job_(host.loop.GetScheduler(), WorkClass::kApply, state_.group,
                   [this] { return ReplaySlice(); }) {
   RestartLogCount();
