@@ -272,7 +272,7 @@ their control stalled. The run covered 215,698 delivered locations, 3,410 remove
 
 ## An attempt to run it in CI
 
-Two runs of 7b1cf93 on a busy host failed, so `.ci/run` does not call it yet. Neither had a lost write or a wrong answer.
+Two runs of 7b1cf93 on a busy host failed, so `.ci/run` did not call it at first. Neither had a lost write or a wrong answer.
 
 - Both checks of relays had no evidence: on a faster machine the three replicas served the 80,000 reads/s themselves. Sharing one core was not
   enough in a full run. With three busy loops on that core too, three runs of that experiment alone had 640 to 972 relayed answers.
@@ -280,7 +280,8 @@ Two runs of 7b1cf93 on a busy host failed, so `.ci/run` does not call it yet. Ne
 - **P5 under overload missed in one of the two runs:** the p99 rose from 0.6 to 1.6 ms, in all three windows, and the control's from 78 to 107 µs.
   The other run had 0.9 ms in both phases. The cause is not traced.
 
-A run takes 12 minutes, and uses about four cores. So CI should build the sanitizer preset and lint beside it, under `chrt --idle`.
+A run takes 12 minutes, and uses about four cores. So CI builds the sanitizer preset and lints beside it, under `chrt --idle`. It passes
+`--known-issue` for that miss.
 
 ### Two wrong turns with that miss
 

@@ -7,6 +7,7 @@ from typing import Any, Optional
 
 import pytest
 
+from promises.__main__ import has_failure
 from promises.checking.catalog import CHECKS
 from promises.history import MILLISECOND_NS, Entry, HistoryWriter, Operation
 
@@ -337,3 +338,10 @@ def test_slow_write_during_control_stall_is_no_violation() -> None:
 def test_isolation_with_stalled_control_is_no_violation(lookup_us: int) -> None:
     history = [make_window("pause", False, 100), make_window("pause", True, lookup_us, 2000)]
     assert CHECKS["P5 paused shard"](history).status == "host stalled"
+
+
+def test_known_issue_excuses_only_a_violation_of_its_own_check() -> None:
+    known_issue = "P5 overloaded shard"
+    assert not has_failure({known_issue: "VIOLATED"}, known_issue)
+    assert has_failure({known_issue: "INCONCLUSIVE"}, known_issue)
+    assert has_failure({known_issue: "passed", "P5 paused shard": "VIOLATED"}, known_issue)

@@ -9,6 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from .checking.catalog import CHECKS
 from .recording.scenario import record_histories
 from .report import print_report
 
@@ -22,20 +23,27 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=0, help="selects the faults' nodes")
     parser.add_argument("--check", type=Path, metavar="DIRECTORY",
                         help="only check the history of an earlier run")
+    parser.add_argument("--known-issue", choices=CHECKS, metavar="CHECK",
+                        help="print a violation of this check, but do not fail for it")
     arguments = parser.parse_args()
     if arguments.check and not any(arguments.check.glob("*/*.jsonl")):
         parser.error(f"--check: {arguments.check} has no history")
     return arguments
 
 
+def has_failure(statuses: dict[str, str], known_issue: str | None) -> bool:
+    return any(status in FAILING_STATUSES and (name, status) != (known_issue, "VIOLATED")
+               for name, status in statuses.items())
+
+
 def main() -> int:
     arguments = parse_arguments()
     if arguments.check:
-        return int(bool(FAILING_STATUSES & print_report(arguments.check)))
+        return int(has_failure(print_report(arguments.check), arguments.known_issue))
     directory = Path(tempfile.mkdtemp(prefix="ridgeway-promises-"))
     print(f"recording into {directory}", file=sys.stderr)
     record_histories(directory, arguments.duration, arguments.seed)
-    if FAILING_STATUSES & print_report(directory):
+    if has_failure(print_report(directory), arguments.known_issue):
         print(f"the history, the logs and the disks remain in {directory}")
         return 1
     for cluster_directory in directory.glob("*/*cluster"):

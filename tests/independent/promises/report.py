@@ -49,8 +49,8 @@ def merge_verdicts(verdicts: Sequence[Verdict]) -> Verdict:
         control_stalls=[text for each in verdicts for text in each.control_stalls])
 
 
-def print_report(directory: Path) -> set[str]:
-    """Each subdirectory has one scenario's history. Returns the statuses that occurred."""
+def print_report(directory: Path) -> dict[str, str]:
+    """Each subdirectory has one scenario's history. Returns the status of each check."""
     scenario_directories = sorted({path.parent for path in directory.glob("*/*.jsonl")})
     verdicts = [merge_verdicts(each) for each in zip(*map(check_history, scenario_directories))]
     for name, verdict in zip(CHECKS, verdicts):
@@ -60,4 +60,4 @@ def print_report(directory: Path) -> set[str]:
             print(f"    {finding}")
         if len(findings) > MAX_PRINTED_FINDING_COUNT:
             print(f"    ({len(findings)} findings in total)")
-    return {verdict.status for verdict in verdicts}
+    return {name: verdict.status for name, verdict in zip(CHECKS, verdicts)}
