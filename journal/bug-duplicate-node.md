@@ -24,6 +24,10 @@ witnesses: with five voters, a leader that missed the replacement counts the old
 The pin first compared the addresses of connections. A tester of the fix, a model, named second addresses of the hosts as seeds, so each process had two, and the
 cluster never served. Each message now carries a hash of its sender's advertised address (`PeerMessengerTest`).
 
+**Open: both processes exit.** On 32 nodes, that tester saw this in 2 of 128 starts of a stale original. A peer whose pin has expired delivers its evidence before
+the probe's echo arrives (`KnownIssuePeerWithAnExpiredPinStopsBothProcesses`). Superseding nothing for 240 ms after the detection of an old disk passed that test. It was
+withdrawn because simulation seed 782 then failed: after the faults had ended, a `restore_tree` exceeded its client's timeout of 1.3 s. That cause was not traced.
+
 **What stays undecidable.** A process that reaches no node that has seen the other one gets the messages of an honest restart during an outage, which must resume
 (bug-unwitnessed-rollback.md). That needs a block-level clone, five voters of which one missed the move, or a group with one voter. A process that stays cut off while 256 further
 boots are superseded is accepted again. Two clones of a running virtual machine share their boot, and only their addresses can separate them.
@@ -33,3 +37,4 @@ boots are superseded is accepted again. Two clones of a running virtual machine 
 
 **Cost.** A recovery from a copy takes up to three more ticks, and with three voters needs a direct link to both others. A node that moves within a second of a power
 loss waits for the rest of that second. Two Raft messages, three node messages, four bytes in each message between nodes, and format 3 of the node metadata.
+Unreleased builds of feature version 5 from before this fix cannot run beside later ones.

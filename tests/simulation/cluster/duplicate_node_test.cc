@@ -144,6 +144,19 @@ TEST_P(DuplicateNodeTest, OriginalExitsWithoutALinkToItsCopy) {
   EXPECT_EQ(CountMajorities({0, 1, original_}, {2, 3, copy_}), 1);
 }
 
+// A known issue: the original supersedes the running process before its probe is answered.
+TEST_P(DuplicateNodeTest, KnownIssuePeerWithAnExpiredPinStopsBothProcesses) {
+  StartOriginals(5);
+  MoveNode();
+  PartitionNodes({0}, {copy_});
+  simulator_.RunFor(2s);
+  simulator_.GetNetwork().StallDelivery(GetMachine(copy_).GetAddress(), 100ms);
+  cluster_->StartNode(original_);
+  simulator_.RunFor(5s);
+  EXPECT_FALSE(GetMachine(original_).IsRunning());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(GetMachine(copy_).IsRunning()), "IsRunning");
+}
+
 TEST_P(DuplicateNodeTest, RefusedOriginalDoesNotTrustAVoterThatMissedTheMove) {
   StartOriginals(5);
   PartitionNodes({0}, {copy_});
