@@ -36,7 +36,7 @@ class DuplicateNodeTest : public ClusterFixture {
   }
 
   void TearDown() override {
-    EXPECT_LE(cluster_->GetFatalErrors().size(), 1);
+    EXPECT_LE(cluster_->GetFatalErrors().size(), max_exit_count_);
     for (const Status& error : cluster_->GetFatalErrors()) {
       EXPECT_THAT(error.ToString(), HasSubstr("with a copy of this data directory"));
     }
@@ -74,6 +74,7 @@ class DuplicateNodeTest : public ClusterFixture {
 
   size_t original_ = 0;
   size_t copy_ = 0;
+  size_t max_exit_count_ = 1;
 };
 
 TEST_P(DuplicateNodeTest, OriginalOfAMovedNodeExits) {
@@ -146,6 +147,7 @@ TEST_P(DuplicateNodeTest, OriginalExitsWithoutALinkToItsCopy) {
 
 // A known issue: the original supersedes the running process before its probe is answered.
 TEST_P(DuplicateNodeTest, KnownIssuePeerWithAnExpiredPinStopsBothProcesses) {
+  max_exit_count_ = 2;
   StartOriginals(5);
   MoveNode();
   PartitionNodes({0}, {copy_});
