@@ -22,15 +22,16 @@ can take two thirds of the remainder.
 
 The history tester, a model, got past that fix with the staging pattern: create on one shard, and rename over a file on another. The commit of such a rename attributed
 nothing, and the partition that queued the locations was not the one that took the creates. Now the commit attributes them, and a poll's reply tells the quota that
-its share on that shard is exceeded. The next polls make all its shards refuse locations. Only the nearest quota of a partition counts and refuses, or a quota of `/` would let
-one team stop all. The threshold is four times the free memory, so that a loop within one partition still stops only that partition. The test is `StagedGarbageTest`.
+its share on that shard is exceeded. The next polls make all its shards refuse locations. Only the nearest quota of a partition counts, or a quota of `/` would let
+one team stop all. Nested quotas refuse too: a tester of the fix, a model, got past it with a quota on the staging directory. The threshold is four times the free memory, so that a loop within one partition still stops only that partition. The test is `StagedGarbageTest`.
 
 A range that awaits its reclaim now carries its former partition, outside the persistent state, so a permanent removal counts too (`QuotaLimitsTheLocationsOfRemovedTrees`).
 
 ## What stays open
 
-`QuotaLimitsTheLocationsOfPurgedTrees` and `QuotaProtectsTheTrashOfOthers` are expected to fail.
+`QuotaLimitsTheLocationsThatANestedQuotaQueues`, `QuotaLimitsTheLocationsOfPurgedTrees` and `QuotaProtectsTheTrashOfOthers` are expected to fail.
 
+- A nested quota cannot stop the creates of its parent, which may be that of `/`.
 - A purged tree, or a removed partition, belongs to no partition with a quota, and its shard may get no poll of that quota.
 - To protect the trash of others, either the looping team's trees are purged first, and so earlier than promised, or its creates fail because of the trash, which
   is promised never to happen.

@@ -56,9 +56,6 @@ class QuotaAggregator {
 
   // For the pending poll of `shard`.
   uint64_t GetBaseChecksum(ShardId shard) const { return members_.at(shard).base_checksum; }
-  Usage GetOtherShardsUsage(ShardId shard) const {
-    return latest_usage_ - Usage::FromProto(members_.at(shard).reply.usage());
-  }
 
   // `reply` is null if the shard did not answer. Its previous reply then stays in the sum,
   // corrected by the handovers that other shards report, unless those shards report all its

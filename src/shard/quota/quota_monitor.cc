@@ -173,8 +173,6 @@ void QuotaMonitor::SendPoll(const QuotaPointer& quota, const Partition& partitio
       quota->aggregator.NeedsTransferPause(/*has_reader=*/!quota->readers.empty()));
   request.mutable_quota_poll()->set_base_checksum(quota->aggregator.GetBaseChecksum(shard));
   request.mutable_quota_poll()->set_exceeds_garbage_share(quota->aggregator.ExceedsGarbageShare());
-  quota->aggregator.GetOtherShardsUsage(shard).CopyTo(
-      *request.mutable_quota_poll()->mutable_other_shards_usage());
   ++pending_poll_count_;
   ++context_.metrics.quota_poll_count;
   caller_.Call(shard, request, kPollTimeout,

@@ -41,7 +41,6 @@ bool ChangesRestriction(const PartitionTable& partitions, const std::string& pat
 void RestrictionUpdater::HandlePoll(const pb::QuotaPoll& poll, Task done) {
   QuotaContact& contact = contacts_[poll.path()];
   contact.time = context_.loop.Now();
-  contact.other_shards_usage = poll.other_shards_usage();
   if (contact.is_updating) {  // Its answer may be older than this poll.
     contact.on_updated = [this, poll, done = std::move(done)]() mutable {
       HandlePoll(poll, std::move(done));
@@ -73,8 +72,9 @@ void RestrictionUpdater::QuerySilentQuotas() {
   std::erase_if(contacts_, is_silent);
 }
 
+// Omits the last known usage of the other shards, whose entries may since have moved here or gone.
 pb::QuotaRestriction RestrictionUpdater::EstimateRestriction(const std::string& path) const {
-  Usage usage = Usage::FromProto(contacts_.at(path).other_shards_usage);
+  Usage usage;
   pb::QuotaLimits limits;
   context_.state.name_space.partitions().VisitBelow(path, [&](const Partition& partition) {
     if (!partition.quota) return;

@@ -31,7 +31,6 @@ class RestrictionUpdater {
     TimePoint time;  // Of the last poll or query.
     bool is_updating = false;
     Task on_updated;
-    pb::Usage other_shards_usage;  // From the last poll.
   };
 
   pb::QuotaRestriction EstimateRestriction(const std::string& path) const;

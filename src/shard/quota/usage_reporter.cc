@@ -131,8 +131,14 @@ bool UsageReporter::ExceedsGarbageShare(std::string_view file_path) const {
   const Resolution parent = name_space.Resolve(GetEntryRouteKey(name_space.hash_seed(), file_path));
   if (!parent.found() || !parent.partition->quota) return false;
   if (has_refusing_quota && !IsTrashPath(file_path)) {
-    const auto polled = paths_.find(FindNearestQuota(*parent.partition));
-    if (polled != paths_.end() && polled->second.exceeds_garbage_share) return true;
+    for (std::string_view path = file_path; !IsRootPath(path);) {
+      path = GetParentPath(path);
+      const auto polled = paths_.find(path);
+      if (polled != paths_.end() && polled->second.exceeds_garbage_share &&
+          context_.loop.Now() < polled->second.quota_expiry_time) {
+        return true;
+      }
+    }
   }
   return garbage.GetQueuedBytes(parent.partition->directory_id) >
          kMaxPartitionGarbageRatio * context_.node.memory_budget.eventual_growth_bytes;

@@ -29,7 +29,7 @@ class UsageReporter {
   // Call this when `destination` is prepared.
   void RecordTransfer(const pb::DestinationIntent& destination);
 
-  // Returns true if the partition of `file_path`, or its nearest quota on any shard, has queued too
+  // Returns true if the partition of `file_path`, or a quota above it on any shard, has queued too
   // many locations. `file_path` is not the root.
   bool ExceedsGarbageShare(std::string_view file_path) const;
 

@@ -314,33 +314,36 @@ class SilentQuotaOwnerTest : public QuotaTest {
   }
   void TearDown() override { test_.UnblockCalls(); }
 
-  ErrorCode FillQuotaAndCreate() {
-    test_.CreateFiles("/team/a", 2);
+  ErrorCode CreateAfterGrowth(size_t file_count) {
+    test_.CreateFiles("/team/a", file_count);
     test_.simulator().RunFor(4s);
-    return Create("/team/a/excess");
+    return Create("/team/a/last");
   }
 };
 
 TEST_F(SilentQuotaOwnerTest, OtherShardStopsAtTheLastKnownLimit) {
   test_.simulator().RunFor(2 * UsageReporter::kPollExpiry);
-  EXPECT_EQ(FillQuotaAndCreate(), kUnavailable);
-  ASSERT_EQ(test_.Wait(test_.StartDelete("/team/a/f")), kOk);
+  EXPECT_EQ(CreateAfterGrowth(5), kUnavailable);
   test_.UnblockCalls();
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 100}), kOk);
   test_.simulator().RunFor(4s);
-  EXPECT_EQ(Create("/team/a/f"), kOk);
+  EXPECT_EQ(Create("/team/a/last"), kOk);
 }
 
-// A known issue: only the former leader knew the other shards' usage.
-TEST_F(SilentQuotaOwnerTest, NewLeaderOfOtherShardStopsAtTheLimit) {
-  const size_t leader_index = test_.GetLeaderIndex(2);
-  test_.cluster().GetMachine(leader_index).Kill();
-  const ErrorCode create_code = FillQuotaAndCreate();
+TEST_F(SilentQuotaOwnerTest, OutdatedUsageOfOtherShardsRefusesNothing) {
+  test_.UnblockCalls();
+  test_.Create("/team/b/c/old");
+  WaitForEnforcement();
+  test_.BlockCallsTo({1, 2});
+  ASSERT_EQ(test_.Wait(test_.StartDelete("/team/b/c/old")), kOk);
+  EXPECT_EQ(CreateAfterGrowth(1), kOk);
+}
+
+// A known issue: a shard knows only its own usage.
+TEST_F(SilentQuotaOwnerTest, SumOfAllShardsStopsAtTheLimit) {
+  const ErrorCode create_code = CreateAfterGrowth(2);
   ASSERT_TRUE(create_code == kOk || create_code == kUnavailable);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, kUnavailable), "create_code");
-  test_.Mkdir("/team/a/b/c");
-  test_.simulator().RunFor(4s);
-  EXPECT_EQ(Create("/team/a/refused"), kUnavailable);
-  test_.cluster().StartNode(leader_index);
 }
 
 TEST_F(QuotaTest, LatePollDoesNotReviveAClearedRestriction) {

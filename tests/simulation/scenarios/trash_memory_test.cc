@@ -375,10 +375,13 @@ class StagedGarbageTest : public QuotaGarbageTest, public testing::WithParamInte
 
 TEST_P(StagedGarbageTest, QuotaLimitsTheLocationsThatAnotherShardQueues) {
   test_.MkdirOnShard("/team/staging", 2);
-  ASSERT_EQ(test_.Wait(test_.StartOnLoop([](AsyncClient& client, auto done) {
-    client.SetQuota("/", {.entry_count = 1000}, [done](const auto& quota) { done(quota.code()); });
-  })),
-            kOk);
+  for (const char* path : {"/", "/team/staging"}) {
+    ASSERT_EQ(test_.Wait(test_.StartOnLoop([path](AsyncClient& client, auto done) {
+      client.SetQuota(path, {.entry_count = 1000},
+                      [done](const auto& quota) { done(quota.code()); });
+    })),
+              kOk);
+  }
   EnableQueue(24h);
   for (int count = 0; count < 1500; ++count) {
     test_.simulator().RunFor(20ms);
@@ -397,6 +400,25 @@ TEST_P(StagedGarbageTest, QuotaLimitsTheLocationsThatAnotherShardQueues) {
 }
 
 INSTANTIATE_TEST_SUITE_P(DeleteOrReplace, StagedGarbageTest, testing::Bool());
+
+// A known issue: the quota that queues the locations is not above the creates.
+TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsThatANestedQuotaQueues) {
+  test_.MkdirOnShard("/team/final", 2);
+  ASSERT_EQ(test_.Wait(test_.StartOnLoop([](AsyncClient& client, auto done) {
+    client.SetQuota("/team/final", {.entry_count = 5},
+                    [done](const auto& quota) { done(quota.code()); });
+  })),
+            kOk);
+  EnableQueue(24h);
+  for (int count = 0; count < 1500; ++count) {
+    CreateLargeFiles("/team", 1);
+    test_.Wait(test_.StartRename("/team/0", "/team/final/file", /*replace=*/true));
+    test_.simulator().RunFor(20ms);
+  }
+  const ErrorCode create_code = test_.Wait(test_.StartCreate("/other"));
+  ASSERT_THAT(create_code, testing::AnyOf(kOk, kNoSpace));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, kOk), "create_code");
+}
 
 TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfRemovedTrees) {
   EnableQueue(24h);
