@@ -75,7 +75,8 @@ def test_migration_goes_on_after_a_partition_with_a_long_path(cluster_with_long_
     for path in ("/a", "/z"):
         cluster.run("mkdir", path)
         cluster.run("admin", "migrate", path, "--to", 2)
-    cluster.run("admin", "migrate", "/", "--to", 3, expected_status=None)
+    result = cluster.run("admin", "migrate", "/", "--to", 3, expected_status=1)
+    assert "except those with long paths" in result.stderr
     for path in ("/a", "/z"):
         assert cluster.run_json("route", f"{path}/file")["shard"] == 3
 
