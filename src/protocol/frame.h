@@ -176,7 +176,7 @@ enum class Disposition : uint8_t {
   // Reply::retry_after_us is not 0 if the leader works but is that far behind.
   kNotLeader = 4,
   // Not final. Retry after Reply::retry_after_us. Reply::error is no_space if the shard lacks space
-  // in its log or its retry table, and not CPU time.
+  // in its log or its retry table. It is unavailable if the replica keeps a read that is in doubt.
   kOverloaded = 5,
 };
 

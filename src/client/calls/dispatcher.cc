@@ -191,6 +191,7 @@ void Dispatcher::RerouteUnsentCalls() {
   sender_.VisitBlockedQueues([this](SendQueue& queue) {
     RerouteUnsentCalls(queue.unsent_calls);
     RerouteUnsentCalls(queue.overdue_calls);
+    RerouteUnsentCalls(queue.dependent_calls);
   });
 }
 
@@ -344,8 +345,13 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
   if (reply.error == ErrorCode::kNoSpace) call.binding.channel->is_out_of_space = true;
   if (IsFinal(reply.disposition)) return OnFinalReply(call, node, reply, now);
 
+  if (reply.disposition == Disposition::kOverloaded && reply.error == ErrorCode::kUnavailable) {
+    return OnReadInDoubt(call, node, reply, now);
+  }
   if (reply.disposition == Disposition::kOverloaded && reply.error != ErrorCode::kNoSpace) {
     ++statistics_.overloaded_count;
+    // If the source states no overload, the destination has caused the refusal.
+    call.binding.is_dependent |= IsCrossShardRename(call) && reply.send_interval_us == 0;
   }
   // The retry after an earlier attempt has been decided already, and a probe needs none.
   if (call.progress.state != State::kInFlight || reply.request_id != CallPool::GetRequestId(call) ||
@@ -370,6 +376,19 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
     if (reply.retry_after_us != 0) ++statistics_.overloaded_count;
     ApplyDecision(call, policy_.OnNotLeader(call, reply, names_leader, now));
   }
+}
+
+// The replica keeps the read, and answers it once the transaction is resolved. Its first notice may
+// follow the timeout of the attempt.
+void Dispatcher::OnReadInDoubt(Call& call, const Address& node, const Reply& reply, TimePoint now) {
+  const bool is_first_notice = !std::exchange(call.binding.is_dependent, true);
+  if (!is_first_notice &&
+      (!call.binding.holds_window_slot || reply.request_id != CallPool::GetRequestId(call))) {
+    return;
+  }
+  sender_.ReleaseWindowSlot(call);
+  ApplyDecision(call, policy_.OnReadInDoubt(call, node, now));
+  if (is_first_notice) ReconfirmSharingWrites(call);
 }
 
 void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {

@@ -87,6 +87,7 @@ class Dispatcher : private ClientTransport::Handler {
   void OnAttemptLost(Call& call, const RetryPolicy::Decision& decision);
   void ApplyDecision(Call& call, const RetryPolicy::Decision& decision);
   void OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
+  void OnReadInDoubt(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnWriteEnded(ShardChannel& channel, const Call& call);
   void ResendWritesToLeader(const ShardChannel& channel, WriteSession& session,

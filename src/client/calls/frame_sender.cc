@@ -75,11 +75,6 @@ bool IsBlocked(const WriteSession& session, TimePoint now) {
          session.retained_result_bytes >= kMinRetainedResultCount * kRetryRecordBytes;
 }
 
-bool IsCrossShardRename(const Call& write) {
-  return write.request.operation == Operation::kRename &&
-         write.progress.destination_shard != write.binding.channel->shard;
-}
-
 // Returns true if a rename into another shard may make the shard retain kMinRetryQuotaBytes for
 // `session`. That takes less time than IsBlocked needs, and a refused write cannot change sessions.
 bool MayFillMinQuota(const WriteSession& session) {
@@ -141,17 +136,37 @@ void ReleaseSlot(Call& call, SendQueue& queue) {
 }
 
 // Work that has begun goes first. A write in doubt also makes its shard retain later results.
+// Dependent reads take turns, since they may wait for different shards.
+void InsertOverdueCall(Call& call, CallQueue& calls) {
+  const bool has_begun = call.binding.attempt_count > 0 || call.IsNextPage();
+  const bool takes_turns = call.binding.is_dependent && IsRead(call.request.operation);
+  calls.insert(has_begun && !takes_turns ? calls.begin() : calls.end(), call);
+}
+
+// The next overdue renames would wait for the same destination as a dependent one.
+void MoveDependentRenames(SendQueue& queue) {
+  if (queue.dependent_calls.empty()) return;
+  const ShardId destination = queue.dependent_calls.front().progress.destination_shard;
+  while (!queue.overdue_calls.empty()) {
+    Call& call = queue.overdue_calls.front();
+    if (!IsCrossShardRename(call) || call.progress.destination_shard != destination) return;
+    call.queue_hook.unlink();
+    InsertOverdueCall(call, queue.dependent_calls);
+  }
+}
+
 void DeferCall(Call& call, SendQueue& queue) {
   RIDGEWAY_COVER("client.defers_overdue_call");
   call.queue_hook.unlink();
   queue.is_backlog_held &= call.is_deferred;  // The hold is not for calls after the outage.
   call.is_deferred = call.binding.needs_token = true;
-  CallQueue& calls = queue.overdue_calls;
-  if (calls.empty() && !queue.overdue_window.IsInUse() && !call.IsNextPage())
+  CallQueue& calls = call.binding.is_dependent ? queue.dependent_calls : queue.overdue_calls;
+  if (calls.empty() && queue.overdue_calls.empty() && !queue.overdue_window.IsInUse() &&
+      !call.IsNextPage()) {
     queue.overdue_window.Reset();
+  }
   ReleaseSlot(call, queue);
-  const bool has_begun = call.binding.attempt_count > 0 || call.IsNextPage();
-  calls.insert(has_begun ? calls.begin() : calls.end(), call);
+  InsertOverdueCall(call, calls);
 }
 
 // A retry that needs no token, such as one that follows a hint, is not deferred.
@@ -382,6 +397,7 @@ void FrameSender::SendRetries(Flush& flush) {
   const std::optional<Address> shared_node =
       scheduler_.frame_buffer().empty() ? std::nullopt : std::optional(flush.frame.node);
   while (queue.HasRetries()) {
+    MoveDependentRenames(queue);
     Call& call = queue.GetNextRetry();
     Call::Binding& binding = call.binding;
     const Address node = shared_node && binding.target == Call::Target::kPreferred

@@ -20,8 +20,13 @@ struct alignas(kCacheLineBytes) SendQueue {
         overdue_window(0, 0, max_window_size) {}
 
   bool IsEmpty() const { return unsent_calls.empty() && !HasRetries(); }
-  bool HasRetries() const { return !retries.empty() || !overdue_calls.empty(); }
-  Call& GetNextRetry() { return retries.empty() ? overdue_calls.front() : retries.front(); }
+  bool HasRetries() const {
+    return !retries.empty() || !overdue_calls.empty() || !dependent_calls.empty();
+  }
+  Call& GetNextRetry() {
+    if (!retries.empty()) return retries.front();
+    return overdue_calls.empty() ? dependent_calls.front() : overdue_calls.front();
+  }
   bool IsOverloaded(TimePoint now) const { return now < send_interval_expiry; }
 
   CongestionWindow& GetWindow(const Call::Binding& binding) {
@@ -30,8 +35,9 @@ struct alignas(kCacheLineBytes) SendQueue {
 
   CongestionWindow window;
   CallQueue unsent_calls;
-  CallQueue retries;        // Those that need no token of the retry budget come first.
-  CallQueue overdue_calls;  // They follow all others, and need `overdue_window` or tokens.
+  CallQueue retries;          // Those that need no token of the retry budget come first.
+  CallQueue overdue_calls;    // They follow those, and need `overdue_window` or tokens.
+  CallQueue dependent_calls;  // Overdue calls that wait for another shard. They go last.
   TimePoint sent_at;
   TimePoint send_interval_expiry;
   Duration send_interval{};  // Reply::send_interval_us, with jitter.
@@ -90,5 +96,10 @@ struct ShardChannel {
   std::array<SendQueue, kRequestClassCount> queues{SendQueue(256, 4096), SendQueue(256, 4096),
                                                    SendQueue(8, 8)};
 };
+
+inline bool IsCrossShardRename(const Call& write) {
+  return write.request.operation == Operation::kRename &&
+         write.progress.destination_shard != write.binding.channel->shard;
+}
 
 }  // namespace ridgeway

@@ -374,6 +374,19 @@ RetryPolicy::Decision RetryPolicy::OnOverloaded(Call& call, const Reply& reply, 
   return {reply.retry_after_us * 1us + GenerateBackoff(now - binding.first_sent_at)};
 }
 
+// `node` works, so the window of new calls keeps its size.
+RetryPolicy::Decision RetryPolicy::OnReadInDoubt(Call& call, const Address& node, TimePoint now) {
+  Call::Binding& binding = call.binding;
+  binding.timeout_count = 0;
+  RecordFailure(call, /*needs_token=*/true);
+  breakers_.OnAnswer(node, now);
+  if (binding.is_overdue) {
+    binding.channel->GetQueue(call.GetRequestClass())
+        .overdue_window.OnCongestion(binding.sent_at, now);
+  }
+  return {GetRetransmissionTimeout(call, now) + GenerateBackoff(now - binding.first_sent_at)};
+}
+
 // The shard has answered promptly, so neither the window nor the budget shrinks. A write that
 // follows an older one is resent when that ends, so its own timer is only a fallback.
 RetryPolicy::Decision RetryPolicy::OnNoSpace(Call& call, TimePoint now) {

@@ -76,6 +76,7 @@ class RetryPolicy {
   Decision OnUnreachable(Call& call, TimePoint now);
   Decision OnNotLeader(Call& call, const Reply& reply, bool names_leader, TimePoint now);
   Decision OnOverloaded(Call& call, const Reply& reply, TimePoint now);
+  Decision OnReadInDoubt(Call& call, const Address& node, TimePoint now);
   Decision OnNoSpace(Call& call, TimePoint now);
 
   // The outage explains all failures so far. All clients return from it together, and the queues

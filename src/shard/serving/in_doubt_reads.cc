@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/coverage.h"
 #include "base/injected_bug.h"
 
@@ -9,6 +10,7 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxTotalBytes = 2 << 20;
+constexpr Duration kNoticeDelay = 20ms;
 
 size_t GetMemoryBytes(const InDoubtReads::Read& read) {
   return sizeof(read) + read.request.size() + read.reply.size() +
@@ -95,7 +97,35 @@ void InDoubtReads::Add(Read read) {
                     [this, read_id] { OnPending(read_id); });
   }
   const size_t intent_count = read.intent_ids.size();
-  reads_[read_id] = {std::move(read), intent_count};
+  // A status query, its read confirmation and the commit of a resolve each take a round trip.
+  const Duration notice_delay = kNoticeDelay + 3 * context_.node.caller.GetRoundTrip();
+  reads_[read_id] = {std::move(read), intent_count, context_.loop.Now() + notice_delay};
+  NotifyLateReads();
+}
+
+// While one read is late, new ones get their notice at once. A large batch would otherwise take the
+// delay for each of its windows.
+void InDoubtReads::NotifyLateReads() {
+  if (reads_.empty()) return;
+  const Duration delay = reads_.begin()->second.notice_time - context_.loop.Now();
+  if (delay > 0ns && reads_.begin()->first > last_notified_id_) {
+    if (!notice_timer_.IsRunning()) notice_timer_.Start(delay, [this] { NotifyLateReads(); });
+    return;
+  }
+  for (auto next = reads_.upper_bound(last_notified_id_); next != reads_.end(); ++next) {
+    SendNotice(next->second.read);
+  }
+  last_notified_id_ = last_read_id_;
+}
+
+void InDoubtReads::SendNotice(const Read& read) {
+  // A relay forwards only the first reply to each read.
+  if (read.origin.principal->role == Role::kNode) return;
+  ByteReader reader(read.request);
+  Request request;
+  RIDGEWAY_CHECK(DecodeRequest(reader, request));
+  responder_.Send(read.origin, request,
+                  {.disposition = Disposition::kOverloaded, .error = ErrorCode::kUnavailable});
 }
 
 void InDoubtReads::OnPending(uint64_t read_id) {

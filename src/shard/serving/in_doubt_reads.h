@@ -15,6 +15,9 @@ namespace ridgeway {
 // The reply is computed first, from the state before the transaction. It is sent only if the
 // coordinator afterwards reports the transaction as pending, which proves that the reply was right
 // when it was computed. Otherwise the read runs again once the intent is resolved.
+//
+// A read that waits for long also gets a notice, which is not final. Its client would otherwise
+// take the silence for congestion, and hold back its other reads of this shard.
 class InDoubtReads {
  public:
   // Serves an encoded request whose read confirmation is complete.
@@ -56,6 +59,7 @@ class InDoubtReads {
   struct WaitingRead {
     Read read;
     size_t unconfirmed_count = 0;
+    TimePoint notice_time;
   };
   using ReadMap = std::map<uint64_t, WaitingRead>;
 
@@ -63,6 +67,8 @@ class InDoubtReads {
   using IntentVisitor = absl::FunctionRef<void(const pb::Intent&, std::optional<NameHash>)>;
 
   void VisitIntents(const Request& request, IntentVisitor visitor) const;
+  void SendNotice(const Read& read);
+  void NotifyLateReads();
   void OnPending(uint64_t read_id);
   Read RemoveRead(ReadMap::iterator iterator);
 
@@ -73,6 +79,8 @@ class InDoubtReads {
   ReadMap reads_;
   size_t total_bytes_ = 0;
   uint64_t last_read_id_ = 0;
+  uint64_t last_notified_id_ = 0;
+  Timer notice_timer_{context_.loop};
 };
 
 }  // namespace ridgeway

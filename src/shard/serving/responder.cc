@@ -56,7 +56,7 @@ void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, 
   admission_.SetSendInterval(request.operation, reply, limits_sender);
   if (reply.error == ErrorCode::kQuotaExceeded) ++context_.metrics.quota_refusal_count;
   if (reply.disposition == Disposition::kOverloaded) {
-    ++context_.metrics.shed_count;
+    if (reply.error != ErrorCode::kUnavailable) ++context_.metrics.shed_count;
     reply.retry_after_us = admission_.GenerateRetryAfterUs();
   } else if (reply.disposition == Disposition::kNotLeader && IsWrite(request.operation)) {
     reply.retry_after_us = admission_.GenerateLeaderRetryAfterUs();
