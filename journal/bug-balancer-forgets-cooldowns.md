@@ -43,4 +43,7 @@ each piece of a split against the records of its own range, and no longer those 
 relief (`DoesNotKeepItsSiblingsOnAnOverloadedNode`). So urgent moves of a range ignore them (`KnownIssueReturnsToItsShardFromAnOverloadedNode`). A directory of several
 fragments passes on nothing, since the parent of a series of checkpoints could then never move for its size.
 
+A tester of the fixes, a model, found that a rename of the merged directory ends its cooldown (`KnownIssueRenameEndsTheCooldownOfAMergedDirectory`). No fix was
+tried: the controller does not learn of renames within a partition.
+
 **Tests.** `MergedDirectoryTest`, and the two cases of `CooldownTest` that merge. **Cost.** About 25 bytes in the event. A parent's move for size can wait five minutes.

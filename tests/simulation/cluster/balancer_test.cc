@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -344,6 +345,23 @@ TEST_P(CooldownTest, DeparturesOfMergedDirectoriesSurviveARestartOfAllNodes) {
   for (size_t index = 0; index < kNodeCount; ++index) cluster_->StartNode(index);
   ExpectLayoutToStayForAMinute();
   EXPECT_LT(CountEntries(3), 100);
+}
+
+// A known issue: the departures of a merged directory have the hash of its name at the merge.
+TEST_P(CooldownTest, KnownIssueRenameEndsTheCooldownOfAMergedDirectory) {
+  MergeDirectoriesFromShard(3);
+  MakeDirectory("/data/renamed");
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_EQ(Await([&](auto done) {
+                client_->Rename(fmt::format("/data/{}", index),
+                                fmt::format("/data/renamed/{}", index), {}, done);
+              }),
+              ErrorCode::kOk);
+  }
+  SetBalancer(true);
+  simulator_.RunFor(90s);
+  const uint64_t returned_count = CountEntries(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(returned_count, 100), "returned_count");
 }
 
 TEST_P(CooldownTest, PiecesOfAManualSplitDoNotReturnToTheShardThatTheirParentLeft) {
