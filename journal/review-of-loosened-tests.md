@@ -117,3 +117,15 @@ A further reviewer, a model that wrote none of these changes, read every changed
 | On the simulated disk, each write marks a file as the original | Follows the product and the kernel, and `test_fuse_data_directory.py` uses a real file system |
 
 The other changes add cases, follow interfaces, or turn expected failures into ordinary tests with the same or stricter assertions.
+
+The same reviewer then read the changes up to 19c87376.
+
+| Change | Verdict |
+| --- | --- |
+| bb555104: 16 seeds with full disks also count toward the required branches | Accepted: they are checked, and the other seeds keep their random numbers |
+| 05a6e686: CI runs the independent check, and accepts a violation of "P5 overloaded shard" | Stricter than no run. But it accepts any factor, so CI cannot notice that this miss gets worse |
+| b4f8d796, df8fa729: two expected failures have narrower triggers | Accepted: the former triggers are ordinary assertions now |
+| d12cb19b: a new test accepted any exit status of an incomplete `admin migrate` | b785a152 requires the error |
+| `DuplicateNodeTest` allows two exits | Accepted: only in the expected failure that shows them |
+| bc6c4a6d: `OtherShardStopsAtTheLastKnownLimit` allows five creates instead of two | Looser, like the product. The former case is an expected failure. But **no test checks any more that a new leader enforces the stored limit** |
+| bc6c4a6d: `StagedGarbageTest` gives the staging directory a quota | It adds a case, but **drops the one that first showed the bug** |
