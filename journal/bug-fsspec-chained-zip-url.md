@@ -19,3 +19,6 @@ stores that archive, and only prints an error.
 **A wrong first version** relied on `OpenFile.close` alone. A tester of the fix, a model, showed that it ignored the block of
 `OpenFile.open()`: it lost a complete archive, and stored a failed one. The writes of the member's `close` count again, unless a finalizer
 makes them. Without `OpenFile.close`, a finalizer stores that archive too. Test: `test_opened_member_of_a_chained_zip_url_decides_on_the_archive`.
+
+**A bug of the second version,** from a tester of the fix, a model. The destructor of an unclosed pyarrow stream counted as the program's `close`
+of the member, and replaced the archive. `is_below_finalizer` now recognizes it. Test: `test_unclosed_arrow_stream_over_a_zip_member_...`.

@@ -21,3 +21,7 @@ fork or a failed commit.
 **Bugs of the first version,** from a tester of the fix, a model. One wrapper's `start_transaction` discarded the files of another; it now raises
 `EBUSY`. The local file of `filecache` joined the transaction only at its `close`, which therefore published after a rollback. It now joins at
 `open`. After a failed block or a rollback, it also removes its cached copy, which `simplecache` had served or committed.
+
+**Bugs of the second version,** from another tester of the fix, a model. `with wrapper.start_transaction():` raised `EBUSY` and left the
+transaction open, because the block did not know its wrapper. A wrapper now returns a proxy that passes it on.
+`test_block_of_a_wrapper_restarts_its_own_transaction` shows it. The others concern the [local files of caches](bug-fsspec-cache-local-files.md).

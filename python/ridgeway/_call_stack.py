@@ -17,6 +17,8 @@ from collections.abc import Iterator
 from contextlib import AsyncExitStack, ExitStack
 from types import CodeType, FrameType
 
+from fsspec.core import OpenFile
+
 from ridgeway import _native
 
 # The context managers of these packages close their file however the block has ended.
@@ -126,8 +128,14 @@ def find_wrapper_exception() -> BaseException | None:
     return next((error for error in list_wrapper_exits() if error is not None), None)
 
 
-def find_close_exception() -> BaseException | None:
-    """Returns the exception of the failed block whose context manager calls `close`."""
+def find_close_exception(ignored_block_count: int) -> BaseException | None:
+    """Returns the exception of the failed block whose context manager calls `close`.
+
+    `ignored_block_count` blocks had already failed when the file was opened.
+    """
+    errors = list_block_exceptions()
+    if len(errors) > ignored_block_count and not list_wrapper_exits() and is_called_by_wrapper():
+        return errors[0]
     caller = next(_walk_callers(), None)
     error = None if caller is None else _find_block_exception(caller)  # For an __exit__ in C.
     return find_wrapper_exception() if error is None else error
@@ -135,7 +143,13 @@ def find_close_exception() -> BaseException | None:
 
 def is_below_finalizer() -> bool:
     return (_native.is_thread_collecting() or sys.is_finalizing()
-            or any(b"PyObject_CallFinalizer" in symbol for symbol in _read_native_symbols()))
+            or any(b"PyObject_CallFinalizer" in symbol or _ARROW_DESTRUCTOR_SYMBOL in symbol
+                   for symbol in _read_native_symbols()))
+
+
+def is_called_by_open_file_block() -> bool:
+    callers = list_fsspec_callers()
+    return OpenFile.__enter__.__code__ in callers and OpenFile.open.__code__ not in callers
 
 
 def is_called_by_zip_file_system(method_name: str) -> bool:

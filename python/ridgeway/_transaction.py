@@ -54,8 +54,11 @@ class PendingFiles:
         if self._commits is not None:
             file.end_transaction(self._commits)
 
+    def list_files(self, path: str) -> list[FileWriter | CacheFile]:
+        return self._files_by_path.get(_normalize_path(path), [])
+
     def has_path(self, path: str) -> bool:
-        return any(file.is_pending() for file in self._files_by_path.get(_normalize_path(path), []))
+        return any(file.is_pending() for file in self.list_files(path))
 
     def end_nested_transaction(self, first_file_index: int, commits: bool) -> None:
         self.nested_starts = [(block_count, index) for block_count, index in self.nested_starts
@@ -76,13 +79,18 @@ class PendingFiles:
 
     def complete(self, commits: bool) -> None:
         self._commits = commits
-        files = iter(list(self.files))
+        files = iter(list(self.files if commits else reversed(self.files)))
         try:
             for file, _ in files:
                 file.end_transaction(commits)
-        finally:
+        except BaseException:
+            # A cache's file precedes the writer of its upload, which may not have been committed.
+            for file, _ in reversed(self.files):
+                if isinstance(file, CacheFile):
+                    file.end_transaction(commits=False)
             for file, _ in files:
                 file.end_transaction(commits=False)
+            raise
 
 
 class Transaction(fsspec.transaction.Transaction):
@@ -98,13 +106,16 @@ class Transaction(fsspec.transaction.Transaction):
         self._superseded_owners: set[_Owner] = set()
 
     def __enter__(self) -> Transaction:
+        self.enter_block()
+        return self
+
+    def enter_block(self, wrapper: object = None) -> None:
         owner = _get_current_owner()
         pending = self._pending.get(owner)
         if pending is None or not pending.first_file_indexes:
-            self.start()
+            self.start(wrapper)
             pending = self._pending[owner]
         pending.first_file_indexes.append(len(pending.files))
-        return self
 
     def __exit__(self, exception_type: object, *details: object) -> None:
         # A generator's block may end in another thread or task.
@@ -134,6 +145,10 @@ class Transaction(fsspec.transaction.Transaction):
 
     def is_open(self) -> bool:
         return bool(self._pending)
+
+    def is_started_by_caller(self) -> bool:
+        owner = _get_current_owner()
+        return owner in self._pending or owner._replace(task=None) in self._pending
 
     def find_pending_files(self) -> PendingFiles | None:
         """Returns None outside a transaction."""

@@ -23,9 +23,10 @@ from ridgeway import Location
 from ridgeway._cache_files import CacheFile
 from ridgeway._call_stack import (find_wrapper_exception, is_below_finalizer,
                                   is_called_by_encoder_close, is_called_by_finalizer,
-                                  is_called_by_wrapper, is_called_by_zip_file_system,
-                                  is_called_by_zip_member_close, list_block_exceptions,
-                                  list_call_sites, list_fsspec_callers, list_wrapper_exits)
+                                  is_called_by_open_file_block, is_called_by_wrapper,
+                                  is_called_by_zip_file_system, is_called_by_zip_member_close,
+                                  list_block_exceptions, list_call_sites, list_fsspec_callers,
+                                  list_wrapper_exits)
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._finalizers import call_after_other_finalizers
@@ -46,6 +47,7 @@ class _Codec:
         # A cache's `open` returns only the compressor, so nobody could close and upload `file`.
         while (isinstance(file, CacheFile) and file.autocommit and "r" not in file.mode
                and list_fsspec_callers()[:1] == [AbstractFileSystem.open.__code__]):
+            file.release_savepoint()
             file.discard()
             file = file.fs.fs.open(file.path, file.mode)
         if isinstance(file, FileWriter) and list_fsspec_callers() and file.can_start_compression():
@@ -67,9 +69,12 @@ def adapt_open_file() -> None:
     @functools.wraps(close_member)
     def close_open_file(open_file: OpenFile) -> None:
         archive = open_file.fs
-        if (open_file.fobjects and isinstance(archive, ZipFileSystem)
-                and isinstance(archive.fo, FileWriter)):
-            archive.fo.end_member_block(functools.partial(close_member, open_file), archive.close)
+        file = archive.fo if open_file.fobjects and isinstance(archive, ZipFileSystem) else None
+        if (isinstance(file, CacheFile) and file.is_pending()
+                and find_wrapper_exception() is not None):
+            file.close_error = OSError(errno.ECANCELED, "a member's block has failed", file.path)
+        if isinstance(file, FileWriter):
+            file.end_member_block(functools.partial(close_member, open_file), archive.close)
         else:
             close_member(open_file)
 
@@ -100,10 +105,8 @@ class FileWriter(io.BufferedIOBase):
         self._writable_call_site: tuple[int, int] | None = None
         self._is_archive = is_called_by_zip_file_system("__init__")
         self._has_member_block_ended = False
-        callers = list_fsspec_callers()
-        self._has_one_member = self._is_archive and _OPEN_URL_CODE in callers
-        self._is_in_block = (OpenFile.__enter__.__code__ in callers
-                             and OpenFile.open.__code__ not in callers)
+        self._has_one_member = self._is_archive and _OPEN_URL_CODE in list_fsspec_callers()
+        self._is_in_block = is_called_by_open_file_block()
         self._ends_with_trailer = False  # Tracked only in a transaction.
         self._lock = threading.RLock()  # Orders writes, `close` and the end of a transaction.
 

@@ -27,7 +27,7 @@ from ridgeway._contents import Contents, FileReader
 from ridgeway._errors import is_refusal
 from ridgeway._transaction import Transaction
 from ridgeway._traversal import Traversal
-from ridgeway._wrappers import adapt_wrapper_transactions
+from ridgeway._wrappers import adapt_wrapper_transactions, create_uncommitted_append_error
 from ridgeway._writers import FileWriter, TextWriter, adapt_codecs, adapt_open_file
 from ridgeway.object_store import FsspecObjectStore, ObjectStore
 
@@ -434,8 +434,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             raise FileExistsError(errno.EEXIST, "File exists", path)
         pending_files = self._transaction.find_pending_files() if joins_transaction else None
         if mode == "ab" and pending_files is not None and pending_files.has_path(path):
-            raise OSError(errno.EBUSY, "the file has its new contents only after its transaction, "
-                          "so append to it then", path)
+            raise create_uncommitted_append_error(path)
         contents = self._get_contents(path) if mode == "ab" and self.exists(path) else None
         writer = FileWriter(self, store, path, mode, autocommit and pending_files is None)
         if contents is not None:

@@ -210,3 +210,15 @@ def test_transaction_commits_the_compressed_file_of_a_finished_task(file_system,
 
     asyncio.run(run_transaction())
     assert gzip.decompress(file_system.cat(path)) == b"new"
+
+
+def test_block_of_a_wrapper_restarts_its_own_transaction(file_system, wrapper, path):
+    with wrapper.start_transaction():
+        write_contents(wrapper, path, b"first")
+    assert file_system.cat(path) == b"first"
+    wrapper.start_transaction()
+    with wrapper.transaction:
+        write_contents(wrapper, path, b"second")
+    assert file_system.cat(path) == b"second"
+    file_system.pipe(path, b"third")
+    assert file_system.cat(path) == b"third"

@@ -339,3 +339,15 @@ member = file = None
         assert read_member(file_system, path) == b"new"
     else:
         assert file_system.cat(path) == b"old"
+
+
+def test_unclosed_arrow_stream_over_a_zip_member_keeps_the_former_file(file_system, path):
+    pytest.importorskip("pyarrow")
+    run_program(file_system, path, """
+import fsspec, pyarrow
+member = fsspec.open("zip://member::ridgeway://" + path, "wb", zip=dict(mode="w"),
+                     ridgeway=file_system.storage_options)
+pyarrow.output_stream(member.open(), buffer_size=4096).write(b"partial")
+del member
+""")
+    assert file_system.cat(path) == b"old"
