@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
 
@@ -182,6 +183,32 @@ TEST_P(ClockScenarioTest, ClientWritesAfterAClockStepThatWasCorrectedBeforeARest
   test_.ReplaceClient();
   UseEveryShard();
   RestartCluster();
+  UseEveryShard();
+}
+
+// A known issue for a step of over 24 hours: only the client still has that issue time.
+TEST_P(ClockScenarioTest, ClientWritesAfterAPowerLossErasesAClockStep) {
+  const auto set_disks_stalled = [this](bool is_stalled) {
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      test_.cluster().GetMachine(index).GetDisk().GetConditions().is_stalled = is_stalled;
+    }
+  };
+  set_disks_stalled(true);
+  JumpClocks(kNodeCount, GetParam());
+  test_.simulator().RunFor(2s);
+  test_.ReplaceClient();
+  ASSERT_EQ(test_.Lookup("/1"), ErrorCode::kOk);
+  JumpClocks(kNodeCount, -GetParam());
+  for (size_t index = 0; index < kNodeCount; ++index) test_.cluster().GetMachine(index).LosePower();
+  set_disks_stalled(false);
+  RestartCluster();
+  const ErrorCode create_code = test_.Wait(test_.StartCreate("/1/first"));
+  if (GetParam() > 24h) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, ErrorCode::kOk), "create_code");
+  } else {
+    EXPECT_EQ(create_code, ErrorCode::kOk);
+  }
+  test_.simulator().RunFor(3min);
   UseEveryShard();
 }
 

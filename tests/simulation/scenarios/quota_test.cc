@@ -330,6 +330,13 @@ TEST_F(SilentQuotaOwnerTest, OtherShardStopsAtTheLastKnownLimit) {
   EXPECT_EQ(Create("/team/a/last"), kOk);
 }
 
+TEST_F(SilentQuotaOwnerTest, NewLeaderOfOtherShardStopsAtTheLastKnownLimit) {
+  const size_t leader_index = test_.GetLeaderIndex(2);
+  test_.cluster().GetMachine(leader_index).Kill();
+  EXPECT_EQ(CreateAfterGrowth(5), kUnavailable);
+  test_.cluster().StartNode(leader_index);
+}
+
 TEST_F(SilentQuotaOwnerTest, OutdatedUsageOfOtherShardsRefusesNothing) {
   test_.UnblockCalls();
   test_.Create("/team/b/c/old");

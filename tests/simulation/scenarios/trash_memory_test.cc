@@ -370,12 +370,16 @@ TEST_F(QuotaGarbageTest, WritesResumeAfterTheCollection) {
   EXPECT_EQ(ReplaceLocations(20), kOk);
 }
 
-// The parameter is true if each rename replaces a file, and false if a delete follows it.
-class StagedGarbageTest : public QuotaGarbageTest, public testing::WithParamInterface<bool> {};
+// The first parameter is true if each rename replaces a file, and false if a delete follows it.
+class StagedGarbageTest : public QuotaGarbageTest,
+                          public testing::WithParamInterface<std::tuple<bool, bool>> {};
 
 TEST_P(StagedGarbageTest, QuotaLimitsTheLocationsThatAnotherShardQueues) {
   test_.MkdirOnShard("/team/staging", 2);
-  for (const char* path : {"/", "/team/staging"}) {
+  const auto [replaces_file, has_nested_quota] = GetParam();
+  std::vector<const char*> quota_paths = {"/"};
+  if (has_nested_quota) quota_paths.push_back("/team/staging");
+  for (const char* path : quota_paths) {
     ASSERT_EQ(test_.Wait(test_.StartOnLoop([path](AsyncClient& client, auto done) {
       client.SetQuota(path, {.entry_count = 1000},
                       [done](const auto& quota) { done(quota.code()); });
@@ -388,7 +392,7 @@ TEST_P(StagedGarbageTest, QuotaLimitsTheLocationsThatAnotherShardQueues) {
     if (CreateLargeFiles("/team/staging", 1) > 0) continue;
     if (test_.Wait(test_.StartRename("/team/staging/0", "/team/file", /*replace=*/true)) != kOk)
       break;
-    if (!GetParam()) {
+    if (!replaces_file) {
       ASSERT_EQ(test_.Wait(test_.StartDelete("/team/file")), kOk);
     }
   }
@@ -399,7 +403,8 @@ TEST_P(StagedGarbageTest, QuotaLimitsTheLocationsThatAnotherShardQueues) {
   EXPECT_EQ(CreateLargeFiles("/team/staging/accepted", 1), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(DeleteOrReplace, StagedGarbageTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(DeleteOrReplace, StagedGarbageTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
 // A known issue: the quota that queues the locations is not above the creates.
 TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsThatANestedQuotaQueues) {
