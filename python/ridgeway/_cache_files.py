@@ -14,7 +14,7 @@ import warnings
 from collections.abc import Iterable
 from typing import Any
 
-from fsspec.implementations.cached import LocalTempFile, SimpleCacheFileSystem
+from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, SimpleCacheFileSystem
 
 from ridgeway._call_stack import (find_close_exception, is_called_by_open_file_block,
                                   list_block_exceptions, list_call_sites)
@@ -111,6 +111,17 @@ class CacheFile(LocalTempFile):
         if isinstance(wrapper, io.TextIOWrapper) and wrapper.buffer is self:
             setattr(wrapper, "_finalizing", False)  # As in FileWriter.
 
+    def download_contents(self) -> None:
+        """fsspec starts some appends from an empty local file, whose upload replaces the file."""
+        target = self.fs.fs if isinstance(self.fs, CachingFileSystem) else self.fs
+        try:
+            if target.exists(self.path):
+                with target.open(self.path, "rb") as source:
+                    shutil.copyfileobj(source, self.fh)
+        except BaseException:
+            self.discard()
+            raise
+
     def is_pending(self) -> bool:
         return not self.closed
 
@@ -188,6 +199,8 @@ def adapt_cache_files() -> None:
         file._failed_block_count = len(list_block_exceptions())
         file._fork_count = get_fork_count()
         file._is_in_block = is_called_by_open_file_block()
+        if "a" in file.mode and savepoint is None and file.fh.tell() == 0:
+            file.download_contents()
         if pending_files is not None:
             pending_files.add_file(file)
 

@@ -197,3 +197,16 @@ def test_block_of_a_cached_zip_member_decides_on_the_archive(file_system, path, 
     del file
     gc.collect()
     assert file_system.cat(path).startswith(b"old" if fails else b"PK")
+
+
+@pytest.mark.parametrize("opens_many", [False, True])
+def test_append_keeps_the_former_contents(file_system, cache, path, opens_many):
+    paths = [path, path + "-new"]
+    if not isinstance(cache, cached.SimpleCacheFileSystem):
+        file_system.pipe(paths[1], b"")  # filecache raises TypeError for a missing file.
+    with contextlib.ExitStack() as stack:
+        open_files = [fsspec.core.OpenFile(cache, each, mode="ab") for each in paths]
+        for file in (stack.enter_context(fsspec.core.OpenFiles(open_files, mode="ab", fs=cache))
+                     if opens_many else map(stack.enter_context, open_files)):
+            file.write(b"1")
+    assert [file_system.cat(each) for each in paths] == [b"old1", b"1"]

@@ -1,0 +1,12 @@
+# An append through a cache replaced the file
+
+**Found by** a tester of the Python fixes, a model, with Debian's fsspec. The current one did it too, with `fsspec.open_files`.
+
+**Cause.** fsspec starts those appends from an empty local file, and uploads that as the whole file.
+
+**Fix.** An empty local file for an append to Ridgeway first gets the file's contents. As with any append through a cache, the upload is not
+conditional on the version.
+
+**Test.** `test_append_keeps_the_former_contents`.
+
+**Cost.** One lookup and one download.
