@@ -26,7 +26,8 @@ cluster never served. Each message now carries a hash of its sender's advertised
 
 **Open: both processes exit.** On 32 nodes, that tester saw this in 2 of 128 starts of a stale original. A peer whose pin has expired delivers its evidence before
 the probe's echo arrives (`KnownIssuePeerWithAnExpiredPinStopsBothProcesses`). Superseding nothing for 240 ms after the detection of an old disk passed that test. It was
-withdrawn because simulation seed 782 then failed: after the faults had ended, a `restore_tree` exceeded its client's timeout of 1.3 s. That cause was not traced.
+withdrawn because simulation seed 782 then failed: after the faults had ended, a `restore_tree` exceeded its client's timeout of 1.3 s. The delay had only shifted
+that seed's timing onto another bug (bug-unstored-issue-time.md).
 
 **What stays undecidable.** A process that reaches no node that has seen the other one gets the messages of an honest restart during an outage, which must resume
 (bug-unwitnessed-rollback.md). That needs a block-level clone, five voters of which one missed the move, or a group with one voter. A process that stays cut off while 256 further

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/cluster_fixture.h"
 
 namespace ridgeway::simulation {
@@ -38,6 +40,31 @@ TEST_P(LaggingVoterTest, ClusterWithSlowSyncsSettles) {
   cluster_->StartNode(0);
   simulator_.RunFor(5s);
   EXPECT_TRUE(cluster_->WaitUntilSettled(30s)) << GetStatus().DebugString();
+}
+
+// A known issue: the candidates split the vote, and their campaigns expire before the votes sync.
+TEST_P(LaggingVoterTest, KnownIssueSlowSyncsRepeatElectionsAfterARestart) {
+  constexpr Duration kDiskLatency = 1200ms;
+  StartCluster({});
+  const auto set_disk_latency = [&](Duration latency) {
+    for (size_t index = 0; index < 3; ++index) {
+      DiskConditions& conditions = cluster_->GetMachine(index).GetDisk().GetConditions();
+      conditions.min_latency = conditions.max_latency = latency;
+    }
+  };
+  set_disk_latency(kDiskLatency);
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_EQ(Create("/" + std::to_string(count)), ErrorCode::kOk);
+  }
+  const size_t leader_index = GetLeaderIndex(kFirstShard);
+  cluster_->GetMachine(leader_index).Kill();
+  cluster_->StartNode(leader_index);
+  const bool has_leader = simulator_.RunUntil(
+      [&] { return cluster_->FindLeaderIndex(kFirstShard).has_value(); }, 15 * kDiskLatency);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
+  set_disk_latency(1ms);
+  ASSERT_TRUE(cluster_->WaitUntilSettled(30s));
+  EXPECT_EQ(Create("/after"), ErrorCode::kOk);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LaggingVoterTest, GetTestSeeds());
