@@ -25,7 +25,7 @@ The pin first compared the addresses of connections. A tester of the fix, a mode
 cluster never served. Each message now carries a hash of its sender's advertised address (`PeerMessengerTest`).
 
 **Open: both processes exit.** On 32 nodes, that tester saw this in 2 of 128 starts of a stale original. A peer whose pin has expired delivers its evidence before
-the probe's echo arrives (`KnownIssuePeerWithAnExpiredPinStopsBothProcesses`). Superseding nothing for 240 ms after the detection of an old disk passed that test. It was
+the probe's echo arrives (`KnownIssuePeerWithAnExpiredPinStopsBothProcesses`). Superseding nothing for 240 ms after the detection of an old disk passed that test (superseding-delay.patch). It was
 withdrawn because simulation seed 782 then failed: after the faults had ended, a `restore_tree` exceeded its client's timeout of 1.3 s. The delay had only shifted
 that seed's timing onto another bug (bug-unstored-issue-time.md).
 

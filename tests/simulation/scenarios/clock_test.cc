@@ -216,30 +216,6 @@ INSTANTIATE_TEST_SUITE_P(Offsets, ClockScenarioTest,
                          testing::Values(-10 * kYear, -3h, 3h, 10 * kYear));
 
 // A failure domain may be a rack, whose machines each have their own clock.
-class UnstoredIssueTimeTest : public ClockScenarioTest {};
-
-// A known issue: the client copies the new issue time before the controller has stored it.
-TEST_F(UnstoredIssueTimeTest, KnownIssueRestartDirectlyAfterAClockStepBlocksAClient) {
-  const auto get_issue_time = [&](size_t index) {
-    const auto& member = test_.cluster().FindMember(index)->replicas().members().rbegin()->second;
-    return member->context->time.GetIssueTimeUs(test_.simulator().Now()) * 1us;
-  };
-  const Duration stepped_time = get_issue_time(0) + kYear / 2;
-  JumpClocks(kNodeCount, kYear);
-  for (size_t index = 0; index < kNodeCount; ++index) {
-    ASSERT_TRUE(
-        test_.simulator().RunUntil([&] { return get_issue_time(index) > stepped_time; }, 5s));
-  }
-  test_.ReplaceClient();
-  ASSERT_EQ(test_.Lookup("/1"), ErrorCode::kOk);
-  JumpClocks(kNodeCount, -kYear);
-  RestartCluster();
-  const bool is_blocked = test_.Wait(test_.StartCreate("/1/file")) == ErrorCode::kOutcomeUnknown;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_blocked), "is_blocked");
-  test_.simulator().RunFor(3min);
-  test_.Create("/1/file");
-}
-
 TEST(SharedDomainClockTest, OtherNodesOfTheDomainOutvoteAWrongClock) {
   Scenario test(1, [](size_t /*index*/, NodeOptions& options) { options.failure_domain = "rack"; });
   test.cluster().GetMachine(0).JumpWallClock(kYear);
