@@ -18,3 +18,11 @@ after 450 ms, so the creates still failed. The client now infers the cause from 
 **Tests.** `DependentCallsTest`. On real nodes the slowest unrelated read takes 39 ms, and the slowest create as long as the stall of 1 s. Both had timed out after 10 s.
 
 **Cost.** One small reply for each such read. While one read is late, a replica reports every read in doubt at once.
+
+**Two regressions of that fix.**
+
+- A lasting backlog starved a refused rename after its destination had resumed, as a tester of the fix, a model, found. One dependent call now
+  goes first every 500 ms, and a successful rename releases the others (`BacklogDoesNotStarveRenamesAfterTheirDestinationResumes`).
+- Notices during a handover made each waiting write confirm its own route. Those 2,200 notices preceded an overload of the destination, and
+  `WriteToSlowDisksIsAnsweredOrRefusedWithin500Milliseconds` measured 514 ms. Reads that wait for an import now get no notice, so the bug stays
+  open for them, without a test.

@@ -13,5 +13,6 @@ In the simulator, with that disk latency, most runs have no leader after 200 s. 
 **Failed attempts.** A limit of 5 s alone left 18 to over 200 s. Four changes together (slow-sync-election.patch) gave 10 to 16 s in 30 runs: that limit, the allowance after the first pre-vote of a term,
 the allowance after a rejected vote, and no timeout while a stalled disk holds a vote. They were not kept, because two tests then failed, for causes that were not traced.
 `WriteToSlowDisksIsAnsweredOrRefusedWithin500Milliseconds` measured 514 ms, and seed 2 of `GroupsStaySafeAndRecover` left an empty replica on a node outside its group.
+The first failure turned out to be independent of them (bug-dependent-calls-block-others.md).
 
 **Test.** `KnownIssueSlowSyncsRepeatElectionsAfterARestart`.

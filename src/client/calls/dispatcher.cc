@@ -48,6 +48,19 @@ bool NamesStateOfOneCluster(const Call& call) {
   return call.IsNextPage() || IsTrashPath(call.path) || call.request.if_version.has_value();
 }
 
+// The destination of `completed_rename` works, so the other renames into it go first again.
+void ReleaseDependentRenames(const Call& completed_rename) {
+  SendQueue& queue = completed_rename.binding.channel->GetQueue(completed_rename.GetRequestClass());
+  const auto position = queue.overdue_calls.begin();
+  for (auto next = queue.dependent_calls.begin(); next != queue.dependent_calls.end();) {
+    Call& call = *next++;
+    if (call.progress.destination_shard != completed_rename.progress.destination_shard) return;
+    call.queue_hook.unlink();
+    call.binding.is_dependent = false;
+    queue.overdue_calls.insert(position, call);
+  }
+}
+
 }  // namespace
 
 Dispatcher::Dispatcher(CallScheduler& scheduler, std::unique_ptr<ClientTransport> transport,
@@ -394,6 +407,7 @@ void Dispatcher::OnReadInDoubt(Call& call, const Address& node, const Reply& rep
 void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
   ShardChannel& channel = *call.binding.channel;
   policy_.OnFinalReply(call, reply, now);
+  if (reply.error == ErrorCode::kOk && IsCrossShardRename(call)) ReleaseDependentRenames(call);
   if (call.IsOverdue(now) && reply.send_interval_us == 0) sender_.OnOverdueCallAnswered();
   // A follower too redirects a fenced write, and returns the reply to a forwarded one.
   if (call.IsInDoubt() && !call.request.allows_relay &&

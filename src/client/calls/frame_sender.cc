@@ -155,6 +155,20 @@ void MoveDependentRenames(SendQueue& queue) {
   }
 }
 
+// Without this, a lasting backlog would hide that the other shard has resumed.
+void PromoteDependentCall(SendQueue& queue, TimePoint now) {
+  constexpr Duration kProbeInterval = 500ms;
+  if (queue.dependent_calls.empty() || queue.overdue_calls.empty() || queue.is_backlog_held ||
+      now < queue.next_dependent_probe_at) {
+    return;
+  }
+  queue.next_dependent_probe_at = now + kProbeInterval;
+  Call& call = queue.dependent_calls.front();
+  call.queue_hook.unlink();
+  call.is_deferred = call.binding.needs_token = false;
+  queue.retries.push_front(call);
+}
+
 void DeferCall(Call& call, SendQueue& queue) {
   RIDGEWAY_COVER("client.defers_overdue_call");
   call.queue_hook.unlink();
@@ -387,6 +401,7 @@ bool FrameSender::Flush::IsFreeRetry(const Call& call) const {
 void FrameSender::SendRetries(Flush& flush) {
   SendQueue& queue = flush.queue;
   if (!queue.HasRetries()) return;
+  PromoteDependentCall(queue, flush.now);
   bool is_forced = std::exchange(queue.has_forced_retry, false);
   // A frame is filled even beyond the balance. Otherwise each refund would send a frame of one
   // call.

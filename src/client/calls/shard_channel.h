@@ -48,6 +48,7 @@ struct alignas(kCacheLineBytes) SendQueue {
   bool has_forced_retry = false;          // The next frame of retries needs no tokens.
   bool is_backlog_held = false;           // Overdue calls only share the frames of new ones.
   CongestionWindow overdue_window;
+  TimePoint next_dependent_probe_at;
   Call::ListHook blocked_hook;
   Call::ListHook token_wait_hook;
 

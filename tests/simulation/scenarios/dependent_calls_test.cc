@@ -129,5 +129,29 @@ TEST_P(DependentCallsTest, RenamesIntoASilentShardDelayNoOverdueCreate) {
   ExpectDependentCallsToEnd(5s);
 }
 
+TEST_P(DependentCallsTest, BacklogDoesNotStarveRenamesAfterTheirDestinationResumes) {
+  for (int index = 0; index < 20; ++index) test_.Create(fmt::format("/healthy/{}", index));
+  test_.ReplaceClient(60s);
+  test_.BlockCallsTo(kSilentShard);
+  for (int index = 0; index < 20; ++index) StartSilentRename(index);
+  test_.simulator().RunFor(2s);
+  for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+    DiskConditions& disk = test_.cluster().GetMachine(index).GetDisk().GetConditions();
+    disk.min_latency = disk.max_latency = 30ms;
+  }
+  std::vector<Future> creates(60'000);
+  for (size_t index = 0; index < creates.size(); ++index) {
+    creates[index] = test_.StartCreate(fmt::format("/healthy/other/{:0200}", index));
+  }
+  test_.simulator().RunFor(2s);
+  ExpectDependentCallsToEnd(4s);
+  EXPECT_TRUE(
+      std::ranges::any_of(creates, [](const Future& call) { return *call != ErrorCode::kOk; }));
+  for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+    test_.cluster().GetMachine(index).GetDisk().GetConditions() = {};
+  }
+  for (const Future& call : creates) ASSERT_EQ(test_.Wait(call), ErrorCode::kOk);
+}
+
 }  // namespace
 }  // namespace ridgeway::simulation
