@@ -42,3 +42,18 @@ during a run of 76 s; we did not record whether the benchmark voided a window.
 CPU time is unchanged. The lookup p99.9, the slowest lookup and the write p99 were
 higher with the fixes in all three pairs, for an unknown cause. New clients miss
 P5's factor of 2 in every run of both commits, and writes in one run with the fixes.
+
+## The third set of fixes
+
+The first method, with 95d95ac and 05a6e68, on 2027-01-09. No run had a wrong
+answer or a failed call, and none met the SLO in every window. A mistake in the
+command lost the percentiles.
+
+| Each run, in order | 95d95ac | 05a6e68 |
+| --- | --- | --- |
+| CPU time of the host, with the load and the generators, s | 798, 781, 803 | 824, 832, 837 |
+| Longest stall, ms | 58, 39, 61 | 37, 22, 223 |
+| Total wait of the host's cores, s | 51, 30, 22 | 2, 15, 17 |
+
+The median CPU time rose by 4%, and was higher in all three pairs. Neither that
+nor the stall of 223 ms is traced.
