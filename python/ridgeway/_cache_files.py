@@ -14,7 +14,8 @@ import warnings
 from collections.abc import Iterable
 from typing import Any
 
-from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, SimpleCacheFileSystem
+from fsspec.implementations.cached import (CachingFileSystem, LocalTempFile, SimpleCacheFileSystem,
+                                           WholeFileCacheFileSystem)
 
 from ridgeway._call_stack import (find_close_exception, is_called_by_open_file_block,
                                   list_block_exceptions, list_call_sites)
@@ -117,7 +118,7 @@ class CacheFile(LocalTempFile):
         try:
             if target.exists(self.path):
                 with target.open(self.path, "rb") as source:
-                    shutil.copyfileobj(source, self.fh)
+                    shutil.copyfileobj(source, self.fh if "b" in self.mode else self.fh.buffer)
         except BaseException:
             self.discard()
             raise
@@ -176,6 +177,23 @@ class CacheFile(LocalTempFile):
 
 def adapt_cache_files() -> None:
     initialize_file = LocalTempFile.__init__
+    commit_many = WholeFileCacheFileSystem.commit_many
+
+    @functools.wraps(commit_many)
+    def commit_cache_files(cache: Any, open_files: list[Any]) -> None:
+        """fsspec would first upload the unflushed files, and then again in their `close`."""
+        if find_wrapped_ridgeway(cache) is None:
+            return commit_many(cache, open_files)
+        try:
+            for file in open_files:
+                file.close()
+                with contextlib.suppress(FileNotFoundError):
+                    os.remove(file.fn)
+        finally:
+            for file in open_files:
+                if file.is_pending():
+                    file.discard()
+            cache._cache_size = None
 
     @functools.wraps(initialize_file)
     def initialize_cache_file(file: Any, fs: Any, path: str, *arguments: Any,
@@ -205,3 +223,4 @@ def adapt_cache_files() -> None:
             pending_files.add_file(file)
 
     LocalTempFile.__init__ = initialize_cache_file
+    WholeFileCacheFileSystem.commit_many = commit_cache_files

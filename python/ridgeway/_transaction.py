@@ -11,6 +11,7 @@ from pathlib import PurePosixPath
 from typing import NamedTuple
 
 import fsspec.transaction
+from fsspec.implementations.cached import SimpleCacheFileSystem
 
 from ridgeway._cache_files import CacheFile
 from ridgeway._native import get_fork_count
@@ -130,9 +131,11 @@ class Transaction(fsspec.transaction.Transaction):
     def _find_owner(self, is_eligible: Callable[[_Owner, PendingFiles], bool]) -> _Owner:
         """Prefers the caller's own transaction, and then the one in which its event loop runs."""
         owner = _get_current_owner()
+        # The uploads of simplecache's commit are no transaction of the program, so nobody joins.
         open_owners = [each for each, pending in list(self._pending.items())
                        if each.fork_count == owner.fork_count
-                       and (each == owner or is_eligible(each, pending))]
+                       and (each == owner or is_eligible(each, pending)
+                            and not isinstance(pending.wrapper, SimpleCacheFileSystem))]
         if owner in open_owners or not open_owners:
             return owner
         if owner._replace(task=None) in open_owners:

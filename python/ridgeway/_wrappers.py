@@ -83,7 +83,9 @@ def _guard_cache_commit(complete: Callable[[Any, bool], None]) -> Callable[[Any,
                         raise create_open_file_error(file.path)
                 # Without a transaction of the caller, the uploads would join another thread's.
                 uploads = file_system.transaction
-                with contextlib.nullcontext() if uploads.is_started_by_caller() else uploads:
+                with contextlib.ExitStack() as stack:
+                    if not uploads.is_started_by_caller():
+                        stack.enter_context(_WrapperTransaction(file_system, transaction.fs))
                     for file in transaction.files:
                         file.closed = True  # The program may have closed only `fh`.
                         uploads.find_pending_files().add_file(file)

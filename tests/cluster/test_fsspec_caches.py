@@ -210,3 +210,27 @@ def test_append_keeps_the_former_contents(file_system, cache, path, opens_many):
                      if opens_many else map(stack.enter_context, open_files)):
             file.write(b"1")
     assert [file_system.cat(each) for each in paths] == [b"old1", b"1"]
+
+
+@requires_write_cache
+def test_failed_simplecache_commit_keeps_the_write_of_another_thread(file_system, path):
+    def write_in_thread_and_fail(*arguments, **options):
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(write_contents, file_system, path, b"new").result()
+        raise PermissionError
+
+    cache = create_cache("simplecache", file_system)
+    with mock.patch.object(type(file_system), "put", write_in_thread_and_fail):
+        with pytest.raises(PermissionError), cache.transaction:
+            write_contents(cache, path + "-cached", b"refused")
+    assert file_system.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("mode", ["ab", "a"])
+def test_open_files_uploads_only_the_complete_file(file_system, cache, path, mode):
+    client_type = type(file_system.client)
+    open_file = fsspec.core.OpenFile(cache, path, mode=mode)
+    with mock.patch.object(client_type, "create", wraps=file_system.client.create) as create:
+        with fsspec.core.OpenFiles([open_file], mode=mode, fs=cache) as (file,):
+            file.write(b"1" if "b" in mode else "1")
+    assert (file_system.cat(path), create.call_count) == (b"old1", 1)
