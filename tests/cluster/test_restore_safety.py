@@ -171,6 +171,42 @@ def test_whole_restore_notices_a_trashed_copy(create_cluster, tmp_path, is_queue
     assert not target.run_json("garbage", "status")["enabled"]
 
 
+def list_file_paths(client):
+    return sorted(path for path, _ in client.walk("/", server=7))
+
+
+@pytest.mark.parametrize("options, parent", [
+    ([], "/team"), (["--path", "/team"], "/team"), (["--path", "/team", "--to", "/new"], "/new")])
+def test_merge_does_not_duplicate_a_renamed_directory(create_cluster, tmp_path, options, parent):
+    source, target = create_cluster(node_count=1), create_cluster(node_count=1)
+    with ridgeway.Client(source.config_path, timeout=60) as client:
+        create_files(client, "/team/data", [0, 1])
+        create_files(client, "/team/other", [2])
+    source.run("backup", tmp_path / "backup")
+    restore = ["restore", tmp_path / "backup", "--merge", *options]
+    target.run(*restore)
+    client = ridgeway.Client(target.config_path, timeout=60)
+    client.rename(f"{parent}/data", "/renamed")
+    client.delete(f"{parent}/other/2")
+    assert 'a file in "/renamed"' in target.run(*restore, expected_status=1).stderr
+    assert list_file_paths(client) == ["/renamed/0", "/renamed/1"]
+    assert f"{parent}/data/1" in target.run(*restore, "--keep-going", expected_status=1).stderr
+    assert list_file_paths(client) == sorted(["/renamed/0", "/renamed/1", f"{parent}/other/2"])
+
+
+def test_merge_resumes_a_copy_of_live_files(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    client = ridgeway.Client(cluster.config_path, timeout=60)
+    create_files(client, "/data", [0, 1])
+    cluster.run("backup", tmp_path / "backup")
+    restore = ["restore", tmp_path / "backup", "--path", "/data", "--to", "/copy"]
+    cluster.run(*restore)
+    client.delete("/copy/1")
+    client.create("/link", locations=[(7, 0)])
+    cluster.run(*restore, "--merge")
+    assert list_file_paths(client) == ["/copy/0", "/copy/1", "/data/0", "/data/1", "/link"]
+
+
 def test_restored_cluster_refuses_a_backup_whose_data_its_predecessor_freed(create_cluster,
                                                                             tmp_path):
     source, client = create_source(create_cluster)

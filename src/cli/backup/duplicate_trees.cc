@@ -1,6 +1,8 @@
 #include "cli/backup/duplicate_trees.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
 
 #include "base/check.h"
 #include "base/errors.h"
@@ -12,7 +14,11 @@
 namespace ridgeway {
 namespace {
 
-using LocationSet = absl::flat_hash_set<std::pair<uint32_t, uint64_t>>;
+struct MovedLocations {
+  // By server and object. A live owner takes precedence over one in the trash.
+  absl::flat_hash_map<std::pair<uint32_t, uint64_t>, size_t> directory_indexes;
+  std::vector<std::string> owner_directories;
+};
 
 // Returns the source after it has passed all records to `visit_record`.
 Result<std::unique_ptr<RestoreSource>> ReadRecords(
@@ -26,60 +32,70 @@ Result<std::unique_ptr<RestoreSource>> ReadRecords(
   }
 }
 
-// Returns those of `locations` that the cluster has at another path. `locations` lacks the files of
-// `skipped_trees`, so these do not count.
-Result<LocationSet> FindMovedLocations(Session& session, const RestoredLocations& locations,
-                                       const TrashedTreeKeys& skipped_trees) {
+// Returns the files that have one of `locations`, with their paths in the backup. Without a
+// `scope.path`, returns none, since `locations` has those paths.
+Result<RestoredLocations> ReadOriginalOwners(const BackupReader& backup, const RestoreScope& scope,
+                                             const RestoredLocations& locations) {
+  RestoredLocations owners;
+  if (IsRootPath(scope.path) && IsRootPath(scope.destination)) return owners;
+  const auto is_restored = [&](const Location& location) { return locations.IsRestored(location); };
+  const auto add_owner = [&](const EntryRecord& record) {
+    if (std::ranges::any_of(record.locations, is_restored)) owners.AddFile(record);
+  };
+  const RestoreScope whole_backup;
+  RIDGEWAY_RETURN_IF_ERROR(ReadRecords(backup, whole_backup, add_owner).status());
+  owners.Sort();
+  return owners;
+}
+
+// Observes the paths of `locations`, and returns those locations that the cluster has at another
+// path. The files of `original_owners` and `skipped_trees` do not count, since the backup has them.
+Result<MovedLocations> FindMovedLocations(Session& session, RestoredLocations& locations,
+                                          const RestoredLocations& original_owners,
+                                          const TrashedTreeKeys& skipped_trees) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   RIDGEWAY_ASSIGN_OR_RETURN(trees, client->ListTrash());
   std::set<std::string> skipped_ids;
   for (const TrashedTree& tree : trees) {
     if (skipped_trees.contains({tree.path, tree.removed_at_ns})) skipped_ids.insert(tree.id);
   }
-  LocationSet moved_locations;
+  MovedLocations moved;
   const auto visit_entry = [&](std::string_view directory, std::string_view name,
                                const Entry& entry) {
     const std::string path = JoinPath(directory, name);
     const std::optional<TrashPath> trashed = ParseTrashPath(path);
     if (trashed && skipped_ids.contains(FormatTrashId(trashed->id))) return Status();
+    locations.ObservePath(path, entry);
     for (const Location& location : entry.locations) {
-      if (locations.HasOnlyOtherOwners(location, path)) {
-        moved_locations.emplace(location.server, location.object);
-      }
+      if (!locations.HasOnlyOtherOwners(location, path) || original_owners.IsOwner(location, path))
+        continue;
+      const std::pair key(location.server, location.object);
+      if (trashed && moved.directory_indexes.contains(key)) continue;
+      if (moved.owner_directories.empty() || moved.owner_directories.back() != directory)
+        moved.owner_directories.emplace_back(directory);
+      moved.directory_indexes[key] = moved.owner_directories.size() - 1;
     }
     return Status();
   };
   RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
   RIDGEWAY_RETURN_IF_ERROR(WalkCut(*cut, visit_entry));
-  return moved_locations;
+  return moved;
 }
 
-}  // namespace
+Status MakeDuplicateError(std::string_view path, const Location& location,
+                          std::string_view owner_directory) {
+  return Status(
+      ErrorCode::kExists,
+      fmt::format(
+          "the location {}:{} of {} now belongs to a file in {}, and --merge would give it a "
+          "second owner; undo the rename, or pass --keep-going to restore the other files",
+          location.server, location.object, QuoteText(path), QuoteText(owner_directory)));
+}
 
-Status SkipDuplicateTrees(Session& session, const BackupReader& backup, RestoreScope& scope) {
+Status SkipDuplicateTrees(Session& session, const std::vector<StagedTree>& trees,
+                          const std::map<std::string, Location>& moved_location_by_tree_id,
+                          RestoreScope& scope) {
   const std::string& staging_path = scope.trash_staging_path;
-  RestoredLocations locations;
-  RIDGEWAY_ASSIGN_OR_RETURN(source, ReadRecords(backup, scope, [&](const EntryRecord& record) {
-                              locations.AddFile(record);
-                            }));
-  const std::vector<StagedTree> trees = source->GetStagedTrees();
-  if (trees.empty()) return Status();
-  locations.Sort();
-  RIDGEWAY_ASSIGN_OR_RETURN(moved_locations,
-                            FindMovedLocations(session, locations, source->skipped_trees()));
-  if (moved_locations.empty()) return Status();
-
-  std::map<std::string, Location> moved_location_by_tree_id;
-  const auto note_moved_location = [&](const EntryRecord& record) {
-    const std::string_view id = GetStagedTreeId(record.path, staging_path);
-    for (const Location& location : record.locations) {
-      if (moved_locations.contains({location.server, location.object})) {
-        moved_location_by_tree_id.emplace(id, location);
-      }
-    }
-  };
-  RIDGEWAY_RETURN_IF_ERROR(ReadRecords(backup, scope, note_moved_location).status());
-
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   for (const StagedTree& tree : trees) {
     const auto moved = moved_location_by_tree_id.find(tree.id);
@@ -102,6 +118,46 @@ Status SkipDuplicateTrees(Session& session, const BackupReader& backup, RestoreS
     scope.completed_trees.emplace(tree.path, tree.removed_at_ns);
   }
   return Status();
+}
+
+}  // namespace
+
+Status ExcludeDuplicates(Session& session, const BackupReader& backup, bool keep_going,
+                         RestoreScope& scope, RestoredLocations& locations) {
+  RIDGEWAY_ASSIGN_OR_RETURN(source, ReadRecords(backup, scope, [&](const EntryRecord& record) {
+                              locations.AddFile(record);
+                            }));
+  if (locations.empty()) return Status();
+  locations.Sort();
+  RIDGEWAY_ASSIGN_OR_RETURN(original_owners, ReadOriginalOwners(backup, scope, locations));
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      moved, FindMovedLocations(session, locations, original_owners, source->skipped_trees()));
+  if (moved.directory_indexes.empty()) return Status();
+
+  std::map<std::string, Location> moved_location_by_tree_id;
+  Status duplicate_status;
+  const auto note_moved_locations = [&](const EntryRecord& record) {
+    const std::string_view tree_id = GetStagedTreeId(record.path, scope.trash_staging_path);
+    for (const Location& location : record.locations) {
+      const auto owner = moved.directory_indexes.find({location.server, location.object});
+      if (owner == moved.directory_indexes.end()) continue;
+      if (!tree_id.empty()) {
+        moved_location_by_tree_id.emplace(tree_id, location);
+        continue;
+      }
+      const std::string& owner_directory = moved.owner_directories[owner->second];
+      const Result<bool> is_missing = locations.IsMissing(record);
+      if (IsTrashPath(owner_directory) || !is_missing.ok() || !*is_missing) continue;
+      if (keep_going) {
+        locations.MarkDuplicate(record);
+      } else if (duplicate_status.ok()) {
+        duplicate_status = MakeDuplicateError(record.path, location, owner_directory);
+      }
+    }
+  };
+  RIDGEWAY_RETURN_IF_ERROR(ReadRecords(backup, scope, note_moved_locations).status());
+  RIDGEWAY_RETURN_IF_ERROR(duplicate_status);
+  return SkipDuplicateTrees(session, source->GetStagedTrees(), moved_location_by_tree_id, scope);
 }
 
 }  // namespace ridgeway

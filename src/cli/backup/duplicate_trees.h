@@ -1,13 +1,20 @@
 #pragma once
 
 #include "cli/backup/restore_source.h"
+#include "cli/backup/restored_locations.h"
 #include "cli/session.h"
 
 namespace ridgeway {
 
-// Adds to `scope.completed_trees` each tree of the backup's trash with a location that the cluster
-// has at a path where the backup does not, and names it in a message. A user may have restored such
-// a tree since an earlier attempt created it, and the purge of a second copy would free its data.
-Status SkipDuplicateTrees(Session& session, const BackupReader& backup, RestoreScope& scope);
+// Keeps a merge without the garbage queue from copying files that have moved: those with a location
+// that the cluster has at a path where the backup does not. Once the queue is enabled, the removal
+// of either copy would free the data of the other.
+//
+// Adds each such tree of the backup's trash to `scope.completed_trees`, and names it in a message.
+// For a live file that has moved to another live path, fails with exists, or with `keep_going`
+// calls MarkDuplicate. Fills the empty `locations` with the scope's files, and observes their
+// paths.
+Status ExcludeDuplicates(Session& session, const BackupReader& backup, bool keep_going,
+                         RestoreScope& scope, RestoredLocations& locations);
 
 }  // namespace ridgeway

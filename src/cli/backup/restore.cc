@@ -174,16 +174,17 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
   const RestoreGuard guard(session, metadata, is_same_cluster, request.accepts_freed_data);
   RIDGEWAY_RETURN_IF_ERROR(guard.CheckBackupIsRestorable());
   RIDGEWAY_ASSIGN_OR_RETURN(may_deliver, guard.MayDeliver(/*restores_settings=*/is_whole_backup));
-  if (!may_deliver && request.merge && !scope.trash_staging_path.empty()) {
-    RIDGEWAY_RETURN_IF_ERROR(SkipDuplicateTrees(session, backup, scope));
+  RestoredLocations locations;
+  if (!may_deliver && request.merge) {
+    RIDGEWAY_RETURN_IF_ERROR(
+        ExcludeDuplicates(session, backup, request.import.keep_going, scope, locations));
   }
 
-  RestoredLocations locations;
   RIDGEWAY_ASSIGN_OR_RETURN(verified_source, RestoreSource::Open(backup, scope));
   RIDGEWAY_ASSIGN_OR_RETURN(
       counts, VerifyBackup(*verified_source, scope, may_deliver ? &locations : nullptr));
   locations.Sort();
-  if (Status status = locations.CheckOwnersAreUnique(); !status.ok()) {
+  if (Status status = locations.CheckOwnersAreUnique(); may_deliver && !status.ok()) {
     // If the backup's cluster ran its queue over both files, the restore adds no risk to that.
     if (!request.accepts_freed_data || !metadata.garbage().settings().enabled()) return status;
     PrintMessage("warning: " + status.message());

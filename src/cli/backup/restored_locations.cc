@@ -98,12 +98,17 @@ Status RestoredLocations::ObserveNamespace(Session& session) {
   });
 }
 
-Status RestoredLocations::ObserveEntry(std::string_view path, const Entry& entry) {
+void RestoredLocations::ObservePath(std::string_view path, const Entry& entry) {
   const uint64_t path_hash = HashPath(path);
   if (std::ranges::binary_search(path_hashes_, path_hash)) {
     observed_attribute_hashes_[path_hash] =
         HashAttributes(entry.size, entry.mtime_ns, entry.locations);
   }
+}
+
+Status RestoredLocations::ObserveEntry(std::string_view path, const Entry& entry) {
+  ObservePath(path, entry);
+  const uint64_t path_hash = HashPath(path);
   for (const Location& location : entry.locations) {
     if (HasOwner(location, [&](uint64_t owner_hash) { return owner_hash != path_hash; })) {
       return MakeOwnerError(location, path);
@@ -112,10 +117,13 @@ Status RestoredLocations::ObserveEntry(std::string_view path, const Entry& entry
   return Status();
 }
 
-bool RestoredLocations::HasOnlyOtherOwners(const Location& location, std::string_view path) const {
+bool RestoredLocations::IsOwner(const Location& location, std::string_view path) const {
   const uint64_t path_hash = HashPath(path);
-  return HasOwner(location, [](uint64_t) { return true; }) &&
-         !HasOwner(location, [&](uint64_t owner_hash) { return owner_hash == path_hash; });
+  return HasOwner(location, [&](uint64_t owner_hash) { return owner_hash == path_hash; });
+}
+
+bool RestoredLocations::HasOnlyOtherOwners(const Location& location, std::string_view path) const {
+  return HasOwner(location, [](uint64_t) { return true; }) && !IsOwner(location, path);
 }
 
 bool RestoredLocations::IsRestored(const Location& location) const {
@@ -124,8 +132,17 @@ bool RestoredLocations::IsRestored(const Location& location) const {
   });
 }
 
+void RestoredLocations::MarkDuplicate(const EntryRecord& record) {
+  duplicate_path_hashes_.insert(HashPath(record.path));
+}
+
 Result<bool> RestoredLocations::IsMissing(const EntryRecord& record) const {
-  const auto observed = observed_attribute_hashes_.find(HashPath(record.path));
+  const uint64_t path_hash = HashPath(record.path);
+  if (duplicate_path_hashes_.contains(path_hash)) {
+    return Status(ErrorCode::kExists,
+                  fmt::format("another file now has a location of {}", QuoteText(record.path)));
+  }
+  const auto observed = observed_attribute_hashes_.find(path_hash);
   if (observed == observed_attribute_hashes_.end()) return true;
   if (observed->second == HashAttributes(record.size, record.mtime_ns, record.locations))
     return false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
@@ -17,6 +18,8 @@ class RestoredLocations {
  public:
   void AddFile(const EntryRecord& record);
 
+  bool empty() const { return owners_.empty(); }
+
   // Call it after the last AddFile, and before the methods below.
   void Sort();
 
@@ -26,9 +29,15 @@ class RestoredLocations {
   // Calls ObserveEntry for each entry of a cut of the whole namespace.
   Status ObserveNamespace(Session& session);
 
-  // Notes that `path` exists. Fails with exists if `entry` has a location that the restore gives to
+  // Notes that `path` exists.
+  void ObservePath(std::string_view path, const Entry& entry);
+
+  // Calls ObservePath. Fails with exists if `entry` has a location that the restore gives to
   // another path.
   Status ObserveEntry(std::string_view path, const Entry& entry);
+
+  // Returns true if the file at `path` has `location`.
+  bool IsOwner(const Location& location, std::string_view path) const;
 
   // Returns true if one of the files has `location`, but the file at `path` does not.
   bool HasOnlyOtherOwners(const Location& location, std::string_view path) const;
@@ -41,6 +50,9 @@ class RestoredLocations {
 
   // Returns true if a file that MarkCreated has noted has `location`.
   bool IsCreated(const Location& location) const;
+
+  // Makes IsMissing fail for a file whose location the cluster has at another path.
+  void MarkDuplicate(const EntryRecord& record);
 
   // Returns false if the file was observed as `record` describes it, and fails with exists if
   // anything else was at its path. Creating it after a concurrent delete or rename would give it
@@ -67,6 +79,7 @@ class RestoredLocations {
   std::deque<uint64_t> path_hashes_;
   std::vector<std::atomic<bool>> is_created_;  // By index in `path_hashes_`.
   absl::flat_hash_map<uint64_t, uint64_t> observed_attribute_hashes_;  // By path hash.
+  absl::flat_hash_set<uint64_t> duplicate_path_hashes_;
 };
 
 // The records of another source for which RestoredLocations::IsMissing holds.
