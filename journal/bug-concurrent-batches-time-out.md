@@ -1,8 +1,18 @@
-# Many concurrent batches of one client time out (open)
+# Many concurrent batches of one client timed out
 
 **Found by** a tester of the client's fixes, a model; 95d95ac does the same. 100 threads each called `update_many` with 10,000 items of one shard, and
 81,000 items timed out. Eight threads did the same work in 4.7 s, without an error.
 
-**Probable cause.** Nothing limits the started items of all batches together. They wait over 500 ms in the client, become overdue, and then follow all newer ones.
+**Cause.** Each batch kept 2,048 items pending, and an item's timeout runs from its start. The items waited over 500 ms in the client, became overdue, and then followed all newer ones.
 
-**Fix.** None tried, and no test shows it.
+**Fix.** A write batch starts with an equal share of 2,048 items. Its `BatchWindow` doubles while items take under 125 ms, and halves, down to that share, while they take over 250 ms.
+A single batch behaves as before. On real nodes, the 100 threads took 5.2 s without an error; before, 12.8 s with 41,000 errors.
+
+**Rejected.** With one limit for all batches, those for a paused shard would block the others.
+
+**Failed attempt.** With shares of 4,096 items, some still expired on a simulated shard that applies 6,600 writes a second.
+
+**Tests.** `ConcurrentBatchesTest`. Two of its three tests bound the fix's cost, and pass without it.
+
+**Cost.** Concurrent write batches need a few more round trips, and one more timeout to fail on a shard that is down. If every write takes over 250 ms, they are together
+only as fast as one. A shard that needs over 500 ms for 2,048 writes is still overloaded: at 2,200 a second, 5% of the items expired, and 66% before.

@@ -24,6 +24,7 @@ class ClientCore {
     return lookup_cache_;
   }
   ClientStatistics& statistics() { return statistics_; }
+  size_t& write_batch_count() { return write_batch_count_; }
 
   // Starts to load the members that every call uses. A training process evicts the client from the
   // CPU's caches between two requests.
@@ -63,6 +64,7 @@ class ClientCore {
  private:
   const std::shared_ptr<CallScheduler> scheduler_;
   std::map<void*, std::shared_ptr<void>> states_;
+  size_t write_batch_count_ = 0;  // Of those that have not ended.
   LookupCache lookup_cache_;
   const size_t max_path_bytes_;
   ClientStatistics statistics_;

@@ -5,18 +5,10 @@
 namespace ridgeway {
 namespace {
 
-// More pending lookups than this overflow the processor's cache and cost half as much again. More
-// writes only wait in the shard's queue. See journal/client-speed.md and journal/bulk-load.md.
-constexpr size_t kMaxPendingCount = 2048;
-
-// Items start in groups, so that each shard gets enough of them at once to fill its frames. One
-// group starts in each loop iteration, so the shards serve it while the client encodes the next.
-constexpr size_t kGroupSize = kMaxPendingCount / 2;
-
 class EntryBatchRun final : public BatchRun {
  public:
   EntryBatchRun(ClientCore& core, Batch batch, BatchCallback done)
-      : BatchRun(core, batch.item_count),
+      : BatchRun(core, batch.item_count, batch.is_write),
         is_fatal_(batch.is_fatal),
         start_item_(std::move(batch.start_item)),
         done_(std::move(done)) {
@@ -43,6 +35,13 @@ class EntryBatchRun final : public BatchRun {
 
 }  // namespace
 
+BatchRun::BatchRun(ClientCore& core, size_t item_count, bool is_write)
+    : core_(core),
+      item_count_(item_count),
+      is_write_(is_write),
+      window_(is_write ? ++core.write_batch_count() : 1, core.dispatcher().timeout(),
+              core.loop().Now()) {}
+
 void BatchRun::Start(const std::shared_ptr<BatchRun>& run) {
   run->core_.RetainState(run);
   if (run->item_count_ > 0) return run->Advance();
@@ -51,22 +50,24 @@ void BatchRun::Start(const std::shared_ptr<BatchRun>& run) {
 
 void BatchRun::CompleteItem() {
   --pending_count_;
+  if (is_write_) window_.OnItemCompleted(core_.write_batch_count(), core_.loop().Now());
   Advance();
 }
 
 void BatchRun::Advance() {
   const bool can_start_group = !skips_remaining_items_ && started_count_ < item_count_ &&
-                               pending_count_ + kGroupSize <= kMaxPendingCount;
+                               pending_count_ <= window_.GetGroupSize();
   if (is_yielding_ || (pending_count_ > 0 && !can_start_group)) return;
   const bool is_abandoned = IsAbandoned(abandonment_);
   if (!is_abandoned && can_start_group) StartGroup();
   if (pending_count_ > 0) return;
+  if (is_write_) --core_.write_batch_count();
   if (!is_abandoned) DeliverResults();
   core_.ReleaseState(this);
 }
 
 void BatchRun::StartGroup() {
-  const size_t end_index = std::min(item_count_, started_count_ + kGroupSize);
+  const size_t end_index = std::min(item_count_, started_count_ + window_.GetGroupSize());
   while (started_count_ < end_index) {
     ++pending_count_;
     StartItem(started_count_++);
@@ -84,7 +85,8 @@ Batch MakeLookupBatch(AsyncClient& client, std::vector<std::string> paths,
   return {paths.size(),
           [&client, paths = std::move(paths), options](size_t index, ResultCallback<Entry> done) {
             client.Lookup(paths[index], options, std::move(done));
-          }};
+          },
+          /*is_write=*/false};
 }
 
 Batch MakeCreateBatch(AsyncClient& client, std::vector<NewFile> files) {

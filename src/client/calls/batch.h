@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/calls/abandonment.h"
+#include "client/flow/batch_window.h"
 #include "ridgeway/async_client.h"
 
 namespace ridgeway {
@@ -21,7 +22,7 @@ class BatchRun {
   virtual ~BatchRun() = default;
 
  protected:
-  BatchRun(ClientCore& core, size_t item_count) : core_(core), item_count_(item_count) {}
+  BatchRun(ClientCore& core, size_t item_count, bool is_write);
 
   ClientCore& core() const { return core_; }
 
@@ -37,10 +38,15 @@ class BatchRun {
   virtual void DeliverResults() = 0;
 
   void Advance();
+
+  // One group starts in each loop iteration, so the shards serve it while the client encodes the
+  // next.
   void StartGroup();
 
   ClientCore& core_;
   const size_t item_count_;
+  const bool is_write_;
+  BatchWindow window_;  // That of lookups keeps its maximum size.
   const AbandonmentFlag abandonment_ = OperationScope::GetFlag();
   size_t started_count_ = 0;
   size_t pending_count_ = 0;
@@ -52,6 +58,7 @@ class BatchRun {
 struct Batch {
   size_t item_count = 0;
   absl::AnyInvocable<void(size_t index, ResultCallback<Entry> done)> start_item;
+  bool is_write = true;
   // May be null. After a result with such a code, the results may omit the last items.
   bool (*is_fatal)(ErrorCode code) = nullptr;
 };

@@ -8,7 +8,7 @@ namespace {
 class PackedLookupRun final : public BatchRun {
  public:
   PackedLookupRun(ClientCore& core, PackedStrings paths, ResultCallback<PackedStrings> done)
-      : BatchRun(core, paths.size()),
+      : BatchRun(core, paths.size(), /*is_write=*/false),
         paths_(std::move(paths)),
         entries_(paths_.size()),
         done_(std::move(done)) {}

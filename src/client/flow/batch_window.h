@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "base/time.h"
+#include "client/calls/call.h"
+
+namespace ridgeway {
+
+// Limits the pending items of one batch. An item's timeout runs from its start, so the items of
+// many concurrent batches would otherwise become overdue and expire in the client's own queue.
+//
+// The window shrinks while its items are slow, down to an equal share of kMaxSize. No batch waits
+// for another, whose shard may be down.
+class BatchWindow {
+ public:
+  // More pending lookups than this overflow the processor's cache and cost half as much again. More
+  // writes only wait in the shard's queue. See journal/client-speed.md and journal/bulk-load.md.
+  static constexpr size_t kMaxSize = 2048;
+
+  // `batch_count` is the number of concurrent batches, including this one.
+  BatchWindow(size_t batch_count, Duration call_timeout, TimePoint now)
+      : call_timeout_(call_timeout), size_(GetMinSize(batch_count)), round_started_at_(now) {}
+
+  // Items start in groups, so that each shard gets enough of them at once to fill its frames.
+  size_t GetGroupSize() const { return size_ / 2; }
+
+  // A round ends after two groups, so it takes about as long as one item.
+  void OnItemCompleted(size_t batch_count, TimePoint now) {
+    if (++completed_count_ < 2 * GetGroupSize()) return;
+    const Duration latency = now - round_started_at_;
+    round_started_at_ = now;
+    completed_count_ = 0;
+    if (latency >= call_timeout_) {
+      size_ = kMaxSize;  // While a shard is down, each round takes the whole timeout.
+    } else if (latency < Call::kOverdueAge / 4) {
+      size_ *= 2;
+    } else if (latency > Call::kOverdueAge / 2) {
+      size_ /= 2;
+    }
+    size_ = std::clamp(size_, GetMinSize(batch_count), kMaxSize);
+  }
+
+ private:
+  static size_t GetMinSize(size_t batch_count) {
+    return std::clamp<size_t>(kMaxSize / batch_count, 2, kMaxSize);
+  }
+
+  const Duration call_timeout_;
+  size_t size_;
+  size_t completed_count_ = 0;  // In this round.
+  TimePoint round_started_at_;
+};
+
+}  // namespace ridgeway
