@@ -53,6 +53,11 @@ bool HasTriedAllReplicas(const Call::Binding& binding) {
   return binding.failure_count >= binding.channel->replicas.addresses().size();
 }
 
+bool IsRouteRecheckDue(const Call::Binding& binding, EventLoop& loop, TimePoint now) {
+  return now - binding.first_sent_at >=
+         kMinUnresponsiveDuration + loop.GenerateDuration(3 * kMinUnresponsiveDuration);
+}
+
 }  // namespace
 
 Address RetryPolicy::ChoosePreferredNode(const Call& call, bool is_bulk_work, TimePoint now) {
@@ -301,10 +306,7 @@ RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {
   if (!is_lost && !TryChargeHedge(call, now)) return {retry_delay};
   binding.needs_token = is_lost;
   const Duration unresponsive_duration = breakers_.OnFailure(binding.node, now);
-  return {.rechecks_route =
-              binding.timeout_count > 1 &&
-              now - binding.first_sent_at >=
-                  kMinUnresponsiveDuration + loop_.GenerateDuration(3 * kMinUnresponsiveDuration),
+  return {.rechecks_route = binding.timeout_count > 1 && IsRouteRecheckDue(binding, loop_, now),
           .rechecks_udp = unresponsive_duration >= kMinUnresponsiveDuration};
 }
 
@@ -384,7 +386,12 @@ RetryPolicy::Decision RetryPolicy::OnReadInDoubt(Call& call, const Address& node
     binding.channel->GetQueue(call.GetRequestClass())
         .overdue_window.OnCongestion(binding.sent_at, now);
   }
-  return {GetRetransmissionTimeout(call, now) + GenerateBackoff(now - binding.first_sent_at)};
+  // The replicas keep every attempt and answer all at once, so frequent retries would overload
+  // them.
+  const Duration age = now - binding.first_sent_at;
+  return {.delay = GetRetransmissionTimeout(call, now) + std::min(3 * age, kMaxCallBackoff) +
+                   GenerateBackoff(age),
+          .rechecks_route = IsRouteRecheckDue(binding, loop_, now)};
 }
 
 // The shard has answered promptly, so neither the window nor the budget shrinks. A write that

@@ -170,10 +170,15 @@ bool RelayQueue::AnswerWaiters(const ReplyFrame& frame, Batch& batch) {
     if (datagram_count >= kMaxDatagramsPerSlice) return false;
     ReadBatch::Waiter& waiter = waiters[next_waiter_index_];
     const std::optional<Reply>& reply = decoded_replies_[waiter.request_index];
-    if (!reply || std::exchange(waiter.is_answered, true)) continue;
+    if (!reply || waiter.is_answered) continue;
     AnswerWaiter(batch.reads, waiter, *reply);
-    --batch.unanswered_count;
     datagram_count += 1 + reply->payload.size() / kMaxDatagramFrameBytes;
+    // The notice for a read in doubt precedes its answer.
+    if (reply->disposition == Disposition::kOverloaded && reply->error == ErrorCode::kUnavailable)
+      continue;
+    waiter.is_answered = true;
+    --batch.unanswered_count;
+    ++context_.metrics.relayed_read_count;
   }
   return true;
 }
@@ -198,7 +203,6 @@ void RelayQueue::DecodeReplies(const ReplyFrame& frame, const Batch& batch) {
 void RelayQueue::AnswerWaiter(const ReadBatch& batch, const ReadBatch::Waiter& waiter,
                               Reply reply) {
   RIDGEWAY_COVER("relay.read_relayed");
-  ++context_.metrics.relayed_read_count;
   std::string routes;
   if (reply.disposition == Disposition::kNotOwner) {
     RIDGEWAY_COVER("relay.redirected");

@@ -119,16 +119,6 @@ void InDoubtReads::NotifyLateReads() {
 }
 
 void InDoubtReads::SendNotice(const Read& read) {
-  // A relay forwards only the first reply to each read.
-  if (read.origin.principal->role == Role::kNode) return;
-  // A notice makes each waiting write confirm its own route. During a handover, those lookups
-  // would overload the destination.
-  const auto is_import = [&](uint64_t id) {
-    const auto& intents = context_.state.intents.intents();
-    const auto found = intents.find(id);
-    return found != intents.end() && found->second.has_staged();
-  };
-  if (std::ranges::any_of(read.intent_ids, is_import)) return;
   ByteReader reader(read.request);
   Request request;
   RIDGEWAY_CHECK(DecodeRequest(reader, request));

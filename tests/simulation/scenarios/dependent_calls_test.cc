@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "client/client_core.h"
 #include "simulation/scenarios/scenario.h"
 
 // P5: a client's calls to a healthy shard that wait for a silent one delay none of its other calls.
@@ -31,6 +32,39 @@ class DependentCallsTest : public testing::TestWithParam<uint64_t> {
     test_.UseClient(client);
   }
 
+  // Leaves the import of /silent/moving, with the file "file", in doubt.
+  void StartUnresolvedHandover() {
+    test_.Mkdir("/silent/moving");
+    test_.Create("/silent/moving/file");
+    test_.ReplaceClient(60s);
+    dependent_calls_.push_back(test_.StartMigrate("/silent/moving", kHealthyShard));
+    test_.WaitForState(kHealthyShard, [](const ShardState& state) {
+      return state.intents.import() != nullptr && state.intents.import()->staged().has_prepared();
+    });
+    test_.BlockCallsTo({kHealthyShard, kSilentShard});
+    test_.simulator().RunFor(100ms);
+  }
+
+  // Gives the client a read plan with only the relays of kHealthyShard.
+  void UseRelays() {
+    ReadPlan plan{.shard = kHealthyShard,
+                  .version = 1,
+                  .expiry = test_.simulator().Now() + ReadPlan::kLifetime,
+                  .leader = test_.GetLeaderMachine(kHealthyShard).GetAddress(),
+                  .leader_weight = 0};
+    for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+      if (test_.cluster().FindMember(index)->replicas().FindReplica(kHealthyShard) == nullptr)
+        plan.targets.push_back(test_.cluster().GetMachine(index).GetAddress());
+    }
+    test_.Wait(test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
+      std::string encoded_plan;
+      AppendReadPlan(plan, test_.simulator().Now(), encoded_plan);
+      client.core().dispatcher().hot_shards().OnReply({.read_plans = encoded_plan},
+                                                      client.core().loop().Now());
+      done(ErrorCode::kOk);
+    }));
+  }
+
   void StartSilentRename(size_t index) {
     dependent_calls_.push_back(
         test_.StartRename(fmt::format("/healthy/{}", index), fmt::format("/silent/{}", index)));
@@ -50,6 +84,24 @@ class DependentCallsTest : public testing::TestWithParam<uint64_t> {
     };
     test_.simulator().RunFor(timeout);
     EXPECT_EQ(count_unfinished(), 0);
+  }
+
+  void StartDependentReads(const std::string& directory) {
+    for (int index = 0; index < 1000; ++index) {
+      dependent_calls_.push_back(test_.StartLookup(directory + "/file"));
+      if (index < 20) dependent_calls_.push_back(StartListing(directory));
+    }
+  }
+
+  void ExpectOtherCallsToSucceed() {
+    for (int index = 0; index < 5; ++index) {
+      SCOPED_TRACE(index);
+      ExpectSuccessWithin(
+          {test_.StartLookup("/healthy/other/file"), StartListing("/healthy/other")}, 100ms);
+      test_.simulator().RunFor(300ms);
+      ExpectSuccessWithin({test_.StartCreate(fmt::format("/healthy/other/{}", index))}, 100ms);
+    }
+    EXPECT_FALSE(dependent_calls_.back()->has_value());
   }
 
   void ExpectDependentCallsToEnd(Duration timeout) {
@@ -85,6 +137,21 @@ TEST_P(DependentCallsTest, ListingsInDoubtDelayNoOtherListing) {
   for (int index = 0; index < 50; ++index) {
     ExpectSuccessWithin({StartListing("/healthy/other")}, 100ms);
   }
+  ExpectDependentCallsToEnd(3s);
+}
+
+TEST_P(DependentCallsTest, ReadsThatWaitForAHandoverBlockNoOtherCall) {
+  StartUnresolvedHandover();
+  StartDependentReads("/silent/moving");
+  ExpectOtherCallsToSucceed();
+  ExpectDependentCallsToEnd(3s);
+}
+
+TEST_P(DependentCallsTest, RelayedReadsInDoubtDelayNoOtherCall) {
+  StartUndecidedRename();
+  UseRelays();
+  StartDependentReads("/healthy/locked");
+  ExpectOtherCallsToSucceed();
   ExpectDependentCallsToEnd(3s);
 }
 

@@ -136,5 +136,25 @@ TEST_F(ClientSeedsTest, SeedThatMissedTheSurveyIsEnoughWhenTheOthersPause) {
   }
 }
 
+TEST_F(ClientRoutingTest, ReadInDoubtAtAFormerOwnerRechecksItsRoute) {
+  cluster_.AssignRoute("/moved", 2);
+  cluster_.PublishRoutes();
+  cluster_.AddEntry("/moved/file");
+  ASSERT_TRUE(Lookup("/moved/file").ok());
+  cluster_.AssignRoute("/moved", 3);
+  cluster_.PublishRoutes();
+  pb::RouteUpdate update;  // It replaces the current routes, which FakeCluster would add.
+  update.set_issue_time_us(1);
+  cluster_.script = [routes = update.SerializeAsString()](const FakeCluster::Attempt& attempt,
+                                                          Reply& reply) {
+    if (attempt.shard != 2) return false;
+    reply.routes = routes;
+    reply.disposition = Disposition::kOverloaded;
+    reply.error = ErrorCode::kUnavailable;
+    return true;
+  };
+  EXPECT_TRUE(Lookup("/moved/file").ok());
+}
+
 }  // namespace
 }  // namespace ridgeway
