@@ -15,5 +15,4 @@ A tester of that fix, a model, found more:
 
 - fsspec's `commit_many` uploaded the unflushed files before it closed them, so readers saw an empty file. It now only closes them. The fix above
   also raised `TypeError` in text mode. `test_open_files_uploads_only_the_complete_file` shows both.
-- **Open, with no attempt or test:** a transaction's second append drops the first with Debian's fsspec or `open_files`. A `simplecache` transaction
-  omits `r+b` writes, and does not roll `open_files` back.
+- Further losses led to [staging files](bug-fsspec-cache-shared-copy.md), which replace this fix.

@@ -12,3 +12,5 @@ Found by a connector tester, a model.
 
 **Cost.** Such a file is not cached by its write. In a transaction of a current `simplecache` the temporary file stays open, so the commit
 raises `EBUSY`; `fsspec.open` works there.
+
+[Staging files](bug-fsspec-cache-shared-copy.md) have since replaced this fix and its costs.

@@ -16,6 +16,4 @@ Found by a tester of the [wrappers' transactions](bug-fsspec-wrapper-transaction
 **Cost.** Replacing a file a second time in a transaction copies its local file. Two open writers of one local file in a transaction raise
 `EBUSY`. A text file that nobody closes is no longer uploaded.
 
-**Still open,** with an expected-failure test. A `filecache` transaction raises `EBUSY` and stores nothing if only a file's compressor was closed,
-or if the block of a text file from `cache.open` outlives it. No fix was tried: the first needs an upload after the transaction has stopped
-accepting files, and `io.TextIOWrapper` does not forward `__enter__`.
+[Staging files](bug-fsspec-cache-shared-copy.md) have since replaced these fixes and their costs.

@@ -1,226 +1,196 @@
-"""The local files that simplecache and filecache upload to Ridgeway when they are closed."""
+"""Makes fsspec's caches write to Ridgeway with Ridgeway's writers and transactions.
+
+fsspec's own writers modify the cached copy, which may be stale, and which all writers share.
+"""
 
 from __future__ import annotations
 
 import contextlib
-import errno
 import functools
-import io
-import itertools
-import os
-import secrets
-import shutil
-import warnings
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
-from fsspec.implementations.cached import (CachingFileSystem, LocalTempFile, SimpleCacheFileSystem,
+from fsspec.core import get_compression
+from fsspec.implementations.cached import (CachingFileSystem, SimpleCacheFileSystem,
                                            WholeFileCacheFileSystem)
+from fsspec.implementations.dirfs import DirFileSystem
+from fsspec.spec import AbstractFileSystem
 
-from ridgeway._call_stack import (find_close_exception, is_called_by_open_file_block,
-                                  list_block_exceptions, list_call_sites)
-from ridgeway._finalizers import call_after_other_finalizers
-from ridgeway._native import get_fork_count
-from ridgeway._wrappers import (create_open_file_error, create_uncommitted_append_error,
-                                find_wrapped_ridgeway)
-
-# Keeps the cycle collector from closing a local file before its owner's finalizer has run.
-_local_handles: set[object] = set()
+from ridgeway._cache_writer import HAS_WRITE_CACHE, CacheEntry, CacheWriter
+from ridgeway._transaction import PendingFiles, Transaction
+from ridgeway._wrappers import (create_uncommitted_append_error, delegate_method,
+                                find_wrapped_ridgeway, list_layers)
+from ridgeway._writers import FileWriter, adapt_codecs, open_writer
 
 
-class _Savepoint:
-    """The contents of a local file before another writer of the same transaction opens it."""
+class _ListedFile(NamedTuple):
+    """The attributes of an uncommitted file that simplecache's `ls` and `info` read."""
 
-    def __init__(self, local_path: str, mode: str) -> None:
-        self._local_path = local_path
-        self._size = os.path.getsize(local_path)
-        self._backup_path = (None if "a" in mode else
-                             shutil.copyfile(local_path, f"{local_path}.{secrets.token_hex(8)}"))
-
-    def restore_contents(self) -> None:
-        if self._backup_path is None:
-            os.truncate(self._local_path, self._size)
-        else:
-            os.replace(self._backup_path, self._local_path)
-
-    def delete_backup(self) -> None:
-        if self._backup_path is not None:
-            with contextlib.suppress(OSError):
-                os.remove(self._backup_path)
-
-
-def _create_savepoint(cache: object, transaction_files: Iterable[Any], local_path: str | None,
-                      mode: str) -> _Savepoint | None:
-    """Returns None unless one of `transaction_files` has written `local_path`.
-
-    Raises if opening `local_path` in `mode` could drop the contents of one of them.
-    """
-    if local_path is None or not os.path.exists(local_path):
-        return None
-    files = list(transaction_files)
-    writers = [file for file in files
-               if isinstance(file, CacheFile) and file.fn == local_path and not file.is_discarded]
-    if writers and not writers[-1].closed:
-        raise OSError(errno.EBUSY, "the cache's local file is already open for writing in this "
-                      "transaction; close it first", writers[-1].path)
-    uploads = [file for file in files if not isinstance(file, CacheFile) and file.is_pending()]
-    # filecache does not record a file that it has replaced, and downloads the former one over it.
-    cached_write_count = sum(isinstance(cache, SimpleCacheFileSystem) or "a" in writer.mode
-                             for writer in writers)
-    if "a" in mode and len(uploads) > cached_write_count:
-        os.remove(local_path)
-        raise create_uncommitted_append_error(uploads[0].path)
-    return _Savepoint(local_path, mode) if writers else None
-
-
-class CacheFile(LocalTempFile):
-    """Takes part in Ridgeway's transaction, and leaves none of its bytes cached after a failure."""
-
+    path: str
+    fn: str
     closed: bool
-    is_discarded = False
-    close_error: OSError | None = None
-    _savepoint: _Savepoint | None = None
-    _failed_block_count = 0
-    _fork_count = 0
-    _is_in_block = False
-    _is_wrapper_finalized = False
-    _finalizer_call_site: tuple[int, int] | None = None
+    tell: Callable[[], int]
+    size: None = None
 
-    def __enter__(self) -> Any:
-        self._is_in_block = True
-        return super().__enter__()
 
-    def __del__(self) -> None:
-        # In a cycle, the finalizer of an owner that closes this file may run after this one.
-        if self.is_pending():
-            call_after_other_finalizers(self._finalize)
-        else:
-            self._finalize()
+class _SimpleCacheTransaction(Transaction):
+    """Defers only the files that are written through the cache."""
 
-    def _finalize(self) -> None:
-        """An unwrapped file may have a pickled copy, which still needs the local file."""
-        _local_handles.discard(self.fh)
-        if (self._is_wrapper_finalized and self.is_pending()
-                and self._fork_count == get_fork_count()):
-            self.discard()
-            warnings.warn(f"{self.path!r} was not closed, so it was not written", RuntimeWarning)
+    @property
+    def files(self) -> list[_ListedFile]:
+        writers = {entry.path: file for file, _ in self.find_readable_files().files
+                   if isinstance(file, CacheWriter) and file.is_pending()
+                   for entry in file.cache_entries if entry.cache.transaction is self}
+        return [_ListedFile(path, file.name, file.closed, file.tell)
+                for path, file in writers.items()]
 
-    def _dealloc_warn(self, wrapper: object) -> None:
-        """The finalizer of a wrapper of the io module calls this, and then `close`."""
-        self._is_wrapper_finalized = True
-        self._finalizer_call_site = list_call_sites()[0]
-        if isinstance(wrapper, io.TextIOWrapper) and wrapper.buffer is self:
-            setattr(wrapper, "_finalizing", False)  # As in FileWriter.
+    @files.setter
+    def files(self, files: object) -> None:
+        """Ignores the assignment in the constructor of fsspec's Transaction."""
 
-    def download_contents(self) -> None:
-        """fsspec starts some appends from an empty local file, whose upload replaces the file."""
-        target = self.fs.fs if isinstance(self.fs, CachingFileSystem) else self.fs
-        try:
-            if target.exists(self.path):
-                with target.open(self.path, "rb") as source:
-                    shutil.copyfileobj(source, self.fh if "b" in self.mode else self.fh.buffer)
-        except BaseException:
-            self.discard()
-            raise
 
-    def is_pending(self) -> bool:
-        return not self.closed
+def _get_simplecache_transaction(cache: AbstractFileSystem) -> Transaction:
+    attributes = object.__getattribute__(cache, "__dict__")  # A cache forwards `vars`.
+    if "_ridgeway_transaction" not in attributes:
+        attributes.setdefault("_ridgeway_transaction",
+                              _SimpleCacheTransaction(cache, _list_transactions(cache.fs)))
+        cache._intrans = True  # Makes `ls` and `info` read `files`.
+    return attributes["_ridgeway_transaction"]
 
-    def close(self) -> None:
-        finalizer_call_site, self._finalizer_call_site = self._finalizer_call_site, None
-        if finalizer_call_site in list_call_sites():
-            return
-        if self.close_error is not None:
-            self.discard()
-            raise self.close_error
-        if self.closed:
-            return
-        try:
-            if (error := find_close_exception(self._failed_block_count)) is not None:
-                raise error
-            super().close()
-        except BaseException:
-            self.discard()
-            raise
 
-    def discard(self) -> None:
-        if self.is_discarded:
-            return
-        self.closed = self.is_discarded = True
-        with contextlib.suppress(OSError):
-            self.fh.close()
-        with contextlib.suppress(OSError):
-            if self._savepoint is not None:
-                return self._savepoint.restore_contents()
-        with contextlib.suppress(OSError):
-            os.remove(self.fn)
+def _list_transactions(file_system: AbstractFileSystem) -> list[Transaction]:
+    """Returns the transactions that a write to `file_system` can join, from the outermost layer."""
+    layers = list_layers(file_system)
+    return [layer.transaction for layer in layers if layer is layers[-1]
+            or (HAS_WRITE_CACHE and isinstance(layer, SimpleCacheFileSystem))]
 
-    def release_savepoint(self) -> None:
-        """From now on, `discard` removes the local file."""
-        if self._savepoint is not None:
-            self._savepoint.delete_backup()
-            self._savepoint = None
 
-    def prepare_commit(self) -> None:
-        if not self.closed and not self._is_in_block:
-            raise create_open_file_error(self.path)
+def _select_transactions(cache: AbstractFileSystem) -> list[Transaction]:
+    """Prefers the transactions that the calling thread or task has started."""
+    transactions = [each for each in _list_transactions(cache) if each.is_open()]
+    return [each for each in transactions if each.is_started_by_caller()] or transactions
 
-    def end_transaction(self, commits: bool) -> None:
-        """The upload has its own writer. A rollback must begin with the last opened file."""
-        if not commits:
-            if not self.closed:
-                self.close_error = OSError(errno.ECANCELED, "the file's transaction has failed",
-                                           self.path)
-            self.discard()
-        self.release_savepoint()
+
+def _resolve_path(cache: AbstractFileSystem, path: str) -> tuple[str, list[CacheEntry]]:
+    """Returns Ridgeway's path for `path`, and its entry in each whole-file cache of the chain."""
+    entries = []
+    for layer in list_layers(cache):
+        path = (layer._join if isinstance(layer, DirFileSystem) else layer._strip_protocol)(path)
+        if isinstance(layer, WholeFileCacheFileSystem):
+            entries.append(CacheEntry(layer, path))
+    return path, entries
+
+
+def _list_writers(pending_groups: list[PendingFiles], path: str) -> list[FileWriter]:
+    """Returns the uncommitted writers of `path`, from the one that commits last."""
+    return [file for group in pending_groups for file in reversed(group.list_files(path))
+            if file.is_pending()]
+
+
+def _open_cache_writer(cache: AbstractFileSystem, path: str, mode: str, block_size: object = None,
+                       autocommit: bool = True, joins_transaction: bool = True,
+                       **options: Any) -> FileWriter:
+    file_system = list_layers(cache)[-1]
+    path, entries = _resolve_path(cache, path)
+    if not entries:
+        return file_system._open(path, mode, autocommit, joins_transaction=joins_transaction)
+    file_system._check_writable(path)
+    if "r" in mode and any(get_compression(path, entry.cache.compression) for entry in entries):
+        raise ValueError(f"mode {mode!r} does not support a cache with compression")
+    adapt_codecs()
+    pending_groups = [group for transaction in _select_transactions(cache)
+                      if joins_transaction and (group := transaction.find_pending_files())]
+    predecessor = contents = None
+    if "x" in mode:
+        file_system._check_missing(path)
+    elif "w" not in mode:
+        predecessor = next(iter(_list_writers(pending_groups, path)), None)
+        if predecessor is None:
+            if "r" in mode or file_system.exists(path):
+                contents = file_system._get_contents(path)
+        elif not (isinstance(predecessor, CacheWriter) and predecessor.is_complete()):
+            raise create_uncommitted_append_error(path)
+    writer = CacheWriter(file_system, path, mode, autocommit and not pending_groups, entries)
+    if isinstance(predecessor, CacheWriter):
+        writer.copy_from_predecessor(predecessor)
+    elif contents is not None:
+        writer.copy_from(contents)
+    writer.flush()  # The program may open `writer.name`.
+    if "r" in mode:
+        writer.seek(0)
+    if pending_groups:
+        pending_groups[0].add_file(writer)
+    return writer
+
+
+def _is_ridgeway_write(cache: AbstractFileSystem, mode: str) -> bool:
+    return ("r" not in mode or "+" in mode) and find_wrapped_ridgeway(cache) is not None
+
+
+def _delegate_writes(method: Callable[..., Any],
+                     write_method: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(method)
+    def open_file(cache: AbstractFileSystem, path: str, mode: str = "rb", *arguments: Any,
+                  **options: Any) -> Any:
+        selected_method = write_method if _is_ridgeway_write(cache, mode) else method
+        return selected_method(cache, path, mode, *arguments, **options)
+
+    return open_file
+
+
+def _adapt_open_many(open_many: Callable[..., list[Any]]) -> Callable[..., list[Any]]:
+    @functools.wraps(open_many)
+    def open_files(cache: AbstractFileSystem, files: Any, **options: Any) -> list[Any]:
+        if not _is_ridgeway_write(cache, files.mode):
+            return open_many(cache, files, **options)
+        with contextlib.ExitStack() as stack:
+            writers = [stack.enter_context(file) for file in files]
+            stack.pop_all()  # OpenFiles.__exit__ ends each block.
+        for file in files:
+            file.fobjects[0].keeps_cached_copy = False  # As in fsspec's commit_many.
+        return writers
+
+    return open_files
+
+
+def _close_files(cache: AbstractFileSystem, files: list[Any]) -> None:
+    for file in files:
+        file.close()
+
+
+def _adapt_check_file(check_file: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(check_file)
+    def find_local_file(cache: AbstractFileSystem, path: str) -> Any:
+        """A transaction reads its own writes from their staging files."""
+        if find_wrapped_ridgeway(cache) is not None and (selected := _select_transactions(cache)):
+            writers = _list_writers([each.find_readable_files() for each in selected],
+                                    _resolve_path(cache, path)[0])
+            writer = next((each for each in writers if each.closed), None)
+            if isinstance(writer, CacheWriter):
+                details = {"original": path, "fn": writer.name, "blocks": True}
+                return (writer.name if isinstance(cache, SimpleCacheFileSystem)
+                        else (details, writer.name))
+        return check_file(cache, path)
+
+    return find_local_file
+
+
+def _pipe_file(cache: AbstractFileSystem, *arguments: Any, **options: Any) -> None:
+    """simplecache would ignore the mode "create", and overwrite the file."""
+    type(list_layers(cache)[-1]).pipe_file(cache, *arguments, **options)
 
 
 def adapt_cache_files() -> None:
-    initialize_file = LocalTempFile.__init__
-    commit_many = WholeFileCacheFileSystem.commit_many
-
-    @functools.wraps(commit_many)
-    def commit_cache_files(cache: Any, open_files: list[Any]) -> None:
-        """fsspec would first upload the unflushed files, and then again in their `close`."""
-        if find_wrapped_ridgeway(cache) is None:
-            return commit_many(cache, open_files)
-        try:
-            for file in open_files:
-                file.close()
-                with contextlib.suppress(FileNotFoundError):
-                    os.remove(file.fn)
-        finally:
-            for file in open_files:
-                if file.is_pending():
-                    file.discard()
-            cache._cache_size = None
-
-    @functools.wraps(initialize_file)
-    def initialize_cache_file(file: Any, fs: Any, path: str, *arguments: Any,
-                              **options: Any) -> None:
-        file_system = find_wrapped_ridgeway(fs)
-        if file_system is None:
-            return initialize_file(file, fs, path, *arguments, **options)
-        autocommit = options.get("autocommit", True)
-        pending_files = (file_system.transaction.find_pending_files()
-                         if autocommit or file_system.transaction.is_started_by_caller() else None)
-        transaction_files = pending_files.list_files(path) if pending_files else []
-        if not autocommit:  # The file belongs to simplecache's own transaction.
-            pending_files = None
-            transaction_files = itertools.chain(transaction_files, fs.transaction.files)
-        savepoint = _create_savepoint(fs, transaction_files, options.get("fn"),
-                                      options.get("mode", "wb"))
-        initialize_file(file, fs, path, *arguments, **options)
-        file.__class__ = CacheFile
-        _local_handles.add(file.fh)
-        file._savepoint = savepoint
-        file._failed_block_count = len(list_block_exceptions())
-        file._fork_count = get_fork_count()
-        file._is_in_block = is_called_by_open_file_block()
-        if "a" in file.mode and savepoint is None and file.fh.tell() == 0:
-            file.download_contents()
-        if pending_files is not None:
-            pending_files.add_file(file)
-
-    LocalTempFile.__init__ = initialize_cache_file
-    WholeFileCacheFileSystem.commit_many = commit_cache_files
+    CachingFileSystem.open = _delegate_writes(CachingFileSystem.open, open_writer)
+    for cache_type in (CachingFileSystem, WholeFileCacheFileSystem, SimpleCacheFileSystem):
+        cache_type._open = _delegate_writes(cache_type._open, _open_cache_writer)
+    for cache_type in (WholeFileCacheFileSystem, SimpleCacheFileSystem):
+        cache_type._check_file = _adapt_check_file(cache_type._check_file)
+    WholeFileCacheFileSystem.open_many = _adapt_open_many(WholeFileCacheFileSystem.open_many)
+    WholeFileCacheFileSystem.commit_many = delegate_method(WholeFileCacheFileSystem.commit_many,
+                                                           _close_files)
+    if HAS_WRITE_CACHE:
+        cache_type = SimpleCacheFileSystem
+        cache_type.pipe_file = delegate_method(cache_type.pipe_file, _pipe_file)
+        cache_type.transaction = property(delegate_method(cache_type.transaction.fget,
+                                                          _get_simplecache_transaction))

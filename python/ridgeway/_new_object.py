@@ -8,6 +8,7 @@ import ctypes
 import io
 import os
 import sys
+from collections.abc import Iterator
 from typing import Any
 
 from fsspec.spec import AbstractBufferedFile
@@ -86,3 +87,50 @@ class NewObject(io.RawIOBase):
         with contextlib.suppress(Exception):
             while self.locations:
                 self._store.delete_object(self.locations.pop())
+
+
+class StagedObject(NewObject):
+    """Keeps its bytes at `staging_path`, in a new directory, and uploads them on completion."""
+
+    def __init__(self, store: ObjectStore, staging_path: str, mode: str) -> None:
+        super().__init__(store)
+        self._staging_path = staging_path
+        os.makedirs(os.path.dirname(staging_path))
+        self.file: Any = open(staging_path, mode)
+        # Neither the cycle collector nor a forked child may flush or close the file.
+        _open_object_writers[id(self.file)] = self.file
+
+    def tell(self) -> int:
+        return super().tell() if self.file.closed else self.file.tell()
+
+    def write(self, data: Any) -> int:
+        if self._is_complete or self.is_inherited():
+            return super().write(data)
+        return self.file.write(data)
+
+    def read_blocks(self) -> Iterator[bytes]:
+        """Opens the path again, since a library that was given it may have replaced the file."""
+        with open(self._staging_path, "rb") as source:
+            while block := source.read(AbstractBufferedFile.DEFAULT_BLOCK_SIZE):
+                yield block
+
+    def complete_object(self) -> None:
+        try:
+            self.file.close()
+        finally:
+            _open_object_writers.pop(id(self.file), None)
+        if not self._is_complete:
+            for block in self.read_blocks():
+                super().write(block)
+        super().complete_object()
+
+    def delete_object(self) -> None:
+        self._is_complete = True
+        super().delete_object()
+        self.delete_staging_file()
+
+    def delete_staging_file(self) -> None:
+        with contextlib.suppress(OSError):
+            os.remove(self._staging_path)
+        with contextlib.suppress(OSError):
+            os.rmdir(os.path.dirname(self._staging_path))

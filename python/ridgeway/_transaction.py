@@ -6,14 +6,12 @@ import asyncio
 import errno
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
 import fsspec.transaction
-from fsspec.implementations.cached import SimpleCacheFileSystem
 
-from ridgeway._cache_files import CacheFile
 from ridgeway._native import get_fork_count
 from ridgeway._writers import FileWriter
 
@@ -42,20 +40,20 @@ def _normalize_path(path: str) -> PurePosixPath:
 class PendingFiles:
     def __init__(self, wrapper: object = None) -> None:
         self.wrapper = wrapper  # The wrapping file system whose start_transaction was called.
-        self.files: list[tuple[FileWriter | CacheFile, _Owner]] = []
+        self.files: list[tuple[FileWriter, _Owner]] = []
         self.first_file_indexes: list[int] = []  # For each open `with` block.
         # For each start_transaction inside a block: the number of open blocks, and the first file.
         self.nested_starts: list[tuple[int, int]] = []
-        self._files_by_path: dict[PurePosixPath, list[FileWriter | CacheFile]] = {}
+        self._files_by_path: dict[PurePosixPath, list[FileWriter]] = {}
         self._commits: bool | None = None  # Set at the end of the transaction.
 
-    def add_file(self, file: FileWriter | CacheFile, owner: _Owner | None = None) -> None:
+    def add_file(self, file: FileWriter, owner: _Owner | None = None) -> None:
         self.files.append((file, owner or _get_current_owner()))
         self._files_by_path.setdefault(_normalize_path(file.path), []).append(file)
         if self._commits is not None:
             file.end_transaction(self._commits)
 
-    def list_files(self, path: str) -> list[FileWriter | CacheFile]:
+    def list_files(self, path: str) -> list[FileWriter]:
         return self._files_by_path.get(_normalize_path(path), [])
 
     def has_path(self, path: str) -> bool:
@@ -80,15 +78,11 @@ class PendingFiles:
 
     def complete(self, commits: bool) -> None:
         self._commits = commits
-        files = iter(list(self.files if commits else reversed(self.files)))
+        files = iter(list(self.files))
         try:
             for file, _ in files:
                 file.end_transaction(commits)
         except BaseException:
-            # A cache's file precedes the writer of its upload, which may not have been committed.
-            for file, _ in reversed(self.files):
-                if isinstance(file, CacheFile):
-                    file.end_transaction(commits=False)
             for file, _ in files:
                 file.end_transaction(commits=False)
             raise
@@ -101,8 +95,11 @@ class Transaction(fsspec.transaction.Transaction):
     the one that is open, and cannot write while several are.
     """
 
-    def __init__(self, file_system: fsspec.AbstractFileSystem) -> None:
+    def __init__(self, file_system: fsspec.AbstractFileSystem,
+                 wrapped_transactions: Sequence[Transaction] = ()) -> None:
+        """A commit passes its files to the first of `wrapped_transactions` that the caller has."""
         super().__init__(weakref.proxy(file_system))  # A cycle would keep its sockets open.
+        self._wrapped_transactions = wrapped_transactions
         self._pending: dict[_Owner, PendingFiles] = {}
         self._superseded_owners: set[_Owner] = set()
 
@@ -131,11 +128,9 @@ class Transaction(fsspec.transaction.Transaction):
     def _find_owner(self, is_eligible: Callable[[_Owner, PendingFiles], bool]) -> _Owner:
         """Prefers the caller's own transaction, and then the one in which its event loop runs."""
         owner = _get_current_owner()
-        # The uploads of simplecache's commit are no transaction of the program, so nobody joins.
         open_owners = [each for each, pending in list(self._pending.items())
                        if each.fork_count == owner.fork_count
-                       and (each == owner or is_eligible(each, pending)
-                            and not isinstance(pending.wrapper, SimpleCacheFileSystem))]
+                       and (each == owner or is_eligible(each, pending))]
         if owner in open_owners or not open_owners:
             return owner
         if owner._replace(task=None) in open_owners:
@@ -157,6 +152,13 @@ class Transaction(fsspec.transaction.Transaction):
         """Returns None outside a transaction."""
         return self._pending.get(self._find_owner(
             lambda owner, pending: owner.is_running() or bool(pending.first_file_indexes)))
+
+    def find_readable_files(self) -> PendingFiles:
+        """A read that could belong to several transactions sees none of their files."""
+        try:
+            return self.find_pending_files() or PendingFiles()
+        except OSError:
+            return PendingFiles()
 
     def check_no_pending_file(self, paths: list[str]) -> None:
         """Raises if the commit would write a file at or below one of `paths`."""
@@ -201,7 +203,11 @@ class Transaction(fsspec.transaction.Transaction):
         if commits:
             pending.prepare_commit(owner)
         outer = self._pending.get(owner._replace(task=None))
-        if commits and outer and outer.first_file_indexes:
+        if not (outer and outer.first_file_indexes):
+            outer = next((transaction.find_pending_files()
+                          for transaction in self._wrapped_transactions
+                          if transaction.is_started_by_caller()), None)
+        if commits and outer:
             for file, file_owner in pending.files:
                 outer.add_file(file, file_owner)
         else:

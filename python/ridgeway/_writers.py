@@ -19,8 +19,7 @@ from fsspec.core import OpenFile
 from fsspec.implementations.zip import ZipFileSystem
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
-from ridgeway import Location
-from ridgeway._cache_files import CacheFile
+from ridgeway import Entry, Location
 from ridgeway._call_stack import (find_wrapper_exception, is_below_finalizer,
                                   is_called_by_encoder_close, is_called_by_finalizer,
                                   is_called_by_open_file_block, is_called_by_wrapper,
@@ -44,12 +43,6 @@ class _Codec:
         self._create_compressor = create_compressor
 
     def __call__(self, file: Any, *arguments: Any, **options: Any) -> Any:
-        # A cache's `open` returns only the compressor, so nobody could close and upload `file`.
-        while (isinstance(file, CacheFile) and file.autocommit and "r" not in file.mode
-               and list_fsspec_callers()[:1] == [AbstractFileSystem.open.__code__]):
-            file.release_savepoint()
-            file.discard()
-            file = file.fs.fs.open(file.path, file.mode)
         if isinstance(file, FileWriter) and list_fsspec_callers() and file.can_start_compression():
             file.start_compression(self._create_compressor)
             return file
@@ -70,9 +63,6 @@ def adapt_open_file() -> None:
     def close_open_file(open_file: OpenFile) -> None:
         archive = open_file.fs
         file = archive.fo if open_file.fobjects and isinstance(archive, ZipFileSystem) else None
-        if (isinstance(file, CacheFile) and file.is_pending()
-                and find_wrapper_exception() is not None):
-            file.close_error = OSError(errno.ECANCELED, "a member's block has failed", file.path)
         if isinstance(file, FileWriter):
             file.end_member_block(functools.partial(close_member, open_file), archive.close)
         else:
@@ -94,6 +84,7 @@ class FileWriter(io.BufferedIOBase):
         self.path = path
         self.mode = mode
         self.autocommit = autocommit
+        self.committed_version: int | None = None
         self._object = NewObject(store)
         self._output: Any = self._object  # Or a compressor that writes to it.
         self._offset = 0
@@ -201,12 +192,12 @@ class FileWriter(io.BufferedIOBase):
             close_archive()
 
     def copy_from(self, contents: Contents) -> None:
-        """In mode "ab", the commit then fails if the file has changed since `contents`."""
+        """Except in mode "w", the commit then fails if the file has changed since `contents`."""
         block_bytes = AbstractBufferedFile.DEFAULT_BLOCK_SIZE
         with self._discard_on_error():
             for offset in range(0, contents.entry.size, block_bytes):
                 self.write(contents.read_range(offset, offset + block_bytes))
-        if self.mode == "ab":
+        if "w" not in self.mode:
             self._appended_version = contents.entry.version
 
     def can_start_compression(self) -> bool:
@@ -273,7 +264,7 @@ class FileWriter(io.BufferedIOBase):
             # From here on a file may have the object, so only a refusal lets discard delete it.
             locations, self._object.locations = self._object.locations, []
             try:
-                self._store_entry(locations)
+                self.committed_version = self._store_entry(locations).version
             except OSError as error:
                 if is_refusal(error):
                     self._object.locations = locations
@@ -344,19 +335,21 @@ class FileWriter(io.BufferedIOBase):
             self._output.close()
             self._object.complete_object()
 
-    def _store_entry(self, locations: list[Location]) -> None:
+    def _get_expected_version(self) -> int | None:
+        return self._appended_version
+
+    def _store_entry(self, locations: list[Location]) -> Entry:
         client = self.fs.client
         size = self._object.tell()
-        if self._appended_version is not None:
-            client.update(self.path, size, locations, if_version=self._appended_version)
-            return
+        if (version := self._get_expected_version()) is not None:
+            return client.update(self.path, size, locations, if_version=version)
         try:
-            client.create(self.path, size, locations, replace=self.mode == "wb")
+            return client.create(self.path, size, locations, replace="w" in self.mode)
         except FileNotFoundError as error:
             if not is_refusal(error):
                 raise
             client.mkdir(posixpath.dirname(self.path), parents=True, exist_ok=True)
-            client.create(self.path, size, locations, replace=self.mode == "wb")
+            return client.create(self.path, size, locations, replace="w" in self.mode)
 
 
 class TextWriter(io.TextIOWrapper):
@@ -383,3 +376,21 @@ class TextWriter(io.TextIOWrapper):
             super().close()
         finally:
             self._writer.close()  # The base class skips it after an error of `write`.
+
+
+def open_writer(file_system: AbstractFileSystem, path: str, mode: str, block_size: object = None,
+                cache_options: object = None, compression: str | None = None,
+                **options: Any) -> FileWriter | TextWriter:
+    """Replaces AbstractFileSystem.open, whose wrappers for text and compression hide errors."""
+    path = file_system._strip_protocol(path)
+    compression = fsspec.core.get_compression(path, compression)
+    text_options = {key: options.pop(key, None) for key in ("encoding", "errors", "newline")}
+    writer = file_system._open(path, mode if "b" in mode else mode.replace("t", "") + "b",
+                               joins_transaction=not options.get("autocommit"), **options)
+    try:
+        if compression is not None:
+            writer.start_compression(compr[compression])
+        return writer if "b" in mode else TextWriter(writer, **text_options)
+    except BaseException:
+        writer.discard()
+        raise

@@ -28,7 +28,7 @@ from ridgeway._errors import is_refusal
 from ridgeway._transaction import Transaction
 from ridgeway._traversal import Traversal
 from ridgeway._wrappers import adapt_wrapper_transactions, create_uncommitted_append_error
-from ridgeway._writers import FileWriter, TextWriter, adapt_codecs, adapt_open_file
+from ridgeway._writers import FileWriter, adapt_codecs, adapt_open_file, open_writer
 from ridgeway.object_store import FsspecObjectStore, ObjectStore
 
 # Before 2023.9, find omits its root, and expand_path may pass a maxdepth of 0 that stands for 1.
@@ -390,6 +390,10 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             raise OSError(errno.EROFS, "the file system is read-only without an object_store", path)
         return self.object_store
 
+    def _check_missing(self, path: str) -> None:
+        if self.exists(path):
+            raise FileExistsError(errno.EEXIST, "File exists", path)
+
     def _get_contents(self, path: str) -> Contents:
         if self.object_store is None:
             raise OSError(errno.ENOTSUP,
@@ -400,21 +404,9 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
     def open(self, path: str, mode: str = "rb", block_size: int | None = None,
              cache_options: dict[str, Any] | None = None, compression: str | None = None,
              **options: Any) -> Any:
-        """The base class's wrappers for text and compression would hide a writer's errors."""
         if "r" in mode:
             return super().open(path, mode, block_size, cache_options, compression, **options)
-        path = self._strip_protocol(path)
-        compression = fsspec.core.get_compression(path, compression)
-        text_options = {key: options.pop(key, None) for key in ("encoding", "errors", "newline")}
-        writer = self._open(path, mode if "b" in mode else mode.replace("t", "") + "b",
-                            joins_transaction=not options.get("autocommit"), **options)
-        try:
-            if compression is not None:
-                writer.start_compression(fsspec.compression.compr[compression])
-            return writer if "b" in mode else TextWriter(writer, **text_options)
-        except BaseException:
-            writer.discard()
-            raise
+        return open_writer(self, path, mode, compression=compression, **options)
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, exclusive: bool = False,
               joins_transaction: bool = True, **options: Any) -> Any:
@@ -430,8 +422,8 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         if (error := find_wrapper_exception()) is not None:
             raise error  # A caching file system uploads its file after a failed block too.
         adapt_codecs()
-        if mode == "xb" and self.exists(path):
-            raise FileExistsError(errno.EEXIST, "File exists", path)
+        if mode == "xb":
+            self._check_missing(path)
         pending_files = self._transaction.find_pending_files() if joins_transaction else None
         if mode == "ab" and pending_files is not None and pending_files.has_path(path):
             raise create_uncommitted_append_error(path)

@@ -3,6 +3,9 @@
 import contextlib
 import gc
 import gzip
+import os
+import pickle
+import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -10,8 +13,9 @@ import fsspec
 import pytest
 from fsspec.implementations import cached
 
-from expected_failure import convert_setup_assertions
+import ridgeway
 from test_fsspec_transactions import write_contents
+from test_fsspec_writer_owners import run_program
 from test_fsspec_writers import file_system, path
 
 __all__ = ["file_system", "path"]  # Fixtures.
@@ -55,7 +59,6 @@ def test_outer_rollback_discards_the_transaction_of_a_cache(file_system, cache, 
     assert (file_system.cat(path), cache.cat(path)) == (b"old", b"old")
 
 
-@requires_write_cache
 @pytest.mark.parametrize("failed_mode", ["ab", "wb"])
 @pytest.mark.parametrize("is_nested", [False, True])
 def test_failed_write_keeps_earlier_appends(file_system, cache, path, failed_mode, is_nested):
@@ -76,16 +79,18 @@ def test_failed_write_keeps_earlier_appends(file_system, cache, path, failed_mod
     assert (file_system.cat(path), cache.cat(path)) == (b"old13", b"old13")
 
 
-@requires_write_cache
-def test_transaction_refuses_two_open_writers_of_one_local_file(file_system, cache, path):
+def test_second_writer_does_not_affect_an_open_file(file_system, cache, path):
     with cache.transaction, cache.open(path, "wb") as file:
         file.write(b"new")
-        with pytest.raises(OSError, match="already open"):
-            cache.open(path, "wb")
-    assert file_system.cat(path) == b"new"
+        file.flush()
+        with pytest.raises(OSError, match="after its transaction"):
+            cache.open(path, "ab")
+        with pytest.raises(KeyError), cache.open(path, "wb"):
+            raise KeyError
+        assert cache.cat(path) == b"old"
+    assert (file_system.cat(path), cache.cat(path)) == (b"new", b"new")
 
 
-@requires_write_cache
 def test_failed_inner_transaction_keeps_earlier_appends(file_system, cache, path):
     with file_system.transaction:
         for record in (b"1", b"2", b"3"):
@@ -97,14 +102,9 @@ def test_failed_inner_transaction_keeps_earlier_appends(file_system, cache, path
     assert file_system.cat(path) == b"old13"
 
 
-@requires_write_cache
-@pytest.mark.parametrize("protocol, writes_through_cache", [
-    ("filecache", True), ("filecache", False), ("simplecache", False)])
-def test_append_to_an_outdated_local_file_is_refused(file_system, path, protocol,
-                                                     writes_through_cache):
-    cache = create_cache(protocol, file_system)
+def test_append_to_an_uncommitted_direct_write_is_refused(file_system, cache, path):
     with file_system.transaction:
-        write_contents(cache if writes_through_cache else file_system, path, b"new")
+        write_contents(file_system, path, b"new")
         with pytest.raises(OSError, match="after its transaction"):
             cache.open(path, "ab").close()
     assert (file_system.cat(path), cache.cat(path)) == (b"new", b"new")
@@ -131,18 +131,16 @@ def test_filecache_stores_a_file_whose_block_outlives_the_transaction(file_syste
     assert file_system.cat(path) == b"new"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the transaction raises EBUSY")
-@pytest.mark.parametrize("is_text", [False, True])
-def test_filecache_transaction_accepts_a_closed_compressor_or_a_text_block(request, is_text):
-    with convert_setup_assertions():
-        file_system, path = map(request.getfixturevalue, ["file_system", "path"])
-    cache = create_cache("filecache", file_system)
-    with contextlib.suppress(OSError), contextlib.ExitStack() as stack, cache.transaction:
-        if is_text:
-            stack.enter_context(cache.open(path, "w"))
-        else:
-            gzip.open(cache.open(path, "wb"), "wb").close()
-    assert file_system.cat(path) != b"old"
+def test_transaction_accepts_a_closed_compressor(file_system, cache, path):
+    with cache.transaction, gzip.open(cache.open(path, "wb"), "wb") as file:
+        file.write(b"new")
+    assert gzip.decompress(file_system.cat(path)) == b"new"
+
+
+def test_text_block_can_outlive_the_transaction(file_system, cache, path):
+    with contextlib.ExitStack() as stack, cache.transaction:
+        stack.enter_context(cache.open(path, "w")).write("new")
+    assert file_system.cat(path) == b"new"
 
 
 def test_failed_closing_block_keeps_the_former_file(file_system, cache, path):
@@ -214,13 +212,17 @@ def test_append_keeps_the_former_contents(file_system, cache, path, opens_many):
 
 @requires_write_cache
 def test_failed_simplecache_commit_keeps_the_write_of_another_thread(file_system, path):
-    def write_in_thread_and_fail(*arguments, **options):
+    create_file = file_system.client.create
+
+    def write_in_thread_and_fail(target, *arguments, **options):
+        if target == path:
+            return create_file(target, *arguments, **options)
         with ThreadPoolExecutor(1) as executor:
             executor.submit(write_contents, file_system, path, b"new").result()
         raise PermissionError
 
     cache = create_cache("simplecache", file_system)
-    with mock.patch.object(type(file_system), "put", write_in_thread_and_fail):
+    with mock.patch.object(file_system.client, "create", write_in_thread_and_fail):
         with pytest.raises(PermissionError), cache.transaction:
             write_contents(cache, path + "-cached", b"refused")
     assert file_system.cat(path) == b"new"
@@ -228,9 +230,90 @@ def test_failed_simplecache_commit_keeps_the_write_of_another_thread(file_system
 
 @pytest.mark.parametrize("mode", ["ab", "a"])
 def test_open_files_uploads_only_the_complete_file(file_system, cache, path, mode):
-    client_type = type(file_system.client)
+    version = file_system.info(path)["version"]
     open_file = fsspec.core.OpenFile(cache, path, mode=mode)
-    with mock.patch.object(client_type, "create", wraps=file_system.client.create) as create:
-        with fsspec.core.OpenFiles([open_file], mode=mode, fs=cache) as (file,):
-            file.write(b"1" if "b" in mode else "1")
-    assert (file_system.cat(path), create.call_count) == (b"old1", 1)
+    with fsspec.core.OpenFiles([open_file], mode=mode, fs=cache) as (file,):
+        file.write(b"1" if "b" in mode else "1")
+    assert (file_system.cat(path), file_system.info(path)["version"]) == (b"old1", version + 1)
+
+
+@pytest.mark.parametrize("mode", ["ab", "r+b"])
+def test_update_of_a_file_that_changed_meanwhile_raises(file_system, cache, path, mode):
+    with pytest.raises(ridgeway.VersionMismatchError), cache.open(path, mode) as file:
+        file.write(b"1")
+        file_system.pipe(path, b"new")
+    assert (file_system.cat(path), cache.cat(path)) == (b"new", b"new")
+
+
+def test_second_append_of_a_transaction_is_conditional(file_system, cache, path):
+    client = file_system.client
+    update_file = client.update
+
+    def update_and_truncate(*arguments, **options):
+        entry = update_file(*arguments, **options)
+        update_file(path, size=1)
+        return entry
+
+    with mock.patch.object(client, "update", update_and_truncate):
+        with pytest.raises(ridgeway.VersionMismatchError), cache.transaction:
+            for _ in range(2):
+                with cache.open(path, "ab") as file:
+                    file.write(b"1")
+    assert (file_system.cat(path), cache.cat(path)) == (b"o", b"o")
+
+
+def test_exclusive_pipe_file_keeps_an_existing_file(file_system, cache, path):
+    with pytest.raises(FileExistsError):
+        cache.pipe_file(path, b"new", mode="create")
+    assert file_system.cat(path) == b"old"
+
+
+def test_writer_supports_its_descriptor_and_its_local_path(file_system, cache, path):
+    with cache.open(path, "w+b") as file:
+        os.write(file.fileno(), b"first\n")
+        with open(file.name, "ab") as local_file:
+            local_file.write(b"second")
+        file.seek(0)
+        assert list(file) == [b"first\n", b"second"]
+        with pytest.raises(TypeError, match="cannot pickle the open writer"):
+            pickle.dumps(file)
+    assert file_system.cat(path) == b"first\nsecond"
+
+
+def test_zip_archive_can_be_extended_in_place(file_system, cache, path):
+    for name, mode in [("first", "w+b"), ("second", "r+b")]:
+        with cache.open(path, mode) as file, zipfile.ZipFile(file, "a") as archive:
+            archive.writestr(name, b"new")
+    assert zipfile.ZipFile(file_system.open(path)).namelist() == ["first", "second"]
+
+
+@pytest.mark.parametrize("protocol", ["filecache", "simplecache"])
+def test_write_refreshes_a_copy_that_has_the_name_of_its_file(file_system, path, protocol):
+    cache = create_cache(protocol, file_system, same_names=True)
+    assert cache.cat(path) == b"old"
+    write_contents(cache, path, b"new")
+    assert cache.cat(path) == b"new"
+
+
+@requires_write_cache
+def test_simplecache_lists_the_files_of_its_transaction(file_system, directory):
+    cache = create_cache("simplecache", file_system)
+    path = f"{directory}/file"
+    with cache.transaction:
+        cache.pipe(path, b"new")
+        assert cache.ls(directory) == [{"name": path, "size": 3, "type": "file"}]
+        assert (cache.info(path)["size"], file_system.exists(path)) == (3, False)
+    assert cache.ls(directory) == file_system.ls(directory)
+
+
+def test_forked_child_does_not_flush_the_staging_file(file_system, path, tmp_path):
+    run_program(file_system, path, f"""
+import fsspec, os
+cache = fsspec.filesystem("simplecache", fs=file_system, cache_storage={str(tmp_path)!r})
+with cache.open(path, "wb") as file:
+    file.write(b"new")
+    if os.fork() == 0:
+        sys.exit()
+    os.wait()
+""")
+    assert file_system.cat(path) == b"new"

@@ -151,6 +151,13 @@ def test_transaction_of_a_wrapper_publishes_no_open_file(file_system, wrapper, p
     assert file_system.cat(path) == b"old"
 
 
+def test_rollback_of_a_wrapper_keeps_a_moved_file(file_system, wrapper, path):
+    with pytest.raises(KeyError), wrapper.transaction:
+        wrapper.mv(path, f"{path}-moved")
+        raise KeyError
+    assert file_system.cat(f"{path}-moved") == b"old"
+
+
 def test_wrapper_of_another_file_system_keeps_its_transaction(tmp_path):
     wrapper = DirFileSystem(str(tmp_path), fsspec.filesystem("file"))
     assert wrapper.transaction.fs is wrapper

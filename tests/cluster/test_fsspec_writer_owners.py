@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import errno
 import gc
 import gzip
 import io
@@ -278,14 +277,9 @@ def test_compressing_open_of_a_cache_stores_the_file(file_system, path, protocol
     with cache.open(path, mode, compression="gzip") as file:
         file.write(data)
     assert gzip.decompress(file_system.cat(path)) == b"new"
-    try:
-        with cache.transaction, cache.open(path, mode, compression="gzip") as file:
-            file.write(data * 2)
-        expected = b"newnew"
-    except OSError as error:  # Nobody can close the temporary file below the compressor.
-        assert (protocol, error.errno) == ("simplecache", errno.EBUSY)
-        expected = b"new"
-    assert gzip.decompress(file_system.cat(path)) == expected
+    with cache.transaction, cache.open(path, mode, compression="gzip") as file:
+        file.write(data * 2)
+    assert gzip.decompress(file_system.cat(path)) == b"newnew"
 
 
 @pytest.mark.parametrize("statement", ["pass", "owner.file.flush()"])
