@@ -1,0 +1,40 @@
+# One client's loop of removals purged the trash of all others
+
+Found by the history tester, a model. On three nodes of 128 MiB, a job that created and removed 222 trees left none of the three trees that another credential had
+removed half a minute earlier.
+
+## Cause
+
+A shortage purged the oldest trees, whoever had caused it.
+
+## Fix
+
+The index of the trash keeps each credential's trees and their size. If the oldest trees include one of another credential, the credential with the most
+trash loses its oldest trees instead. A tree is purged out of order only if both hold:
+
+- The later trees of its credential take over half of the node's trash.
+- All its directories on the node were created after the other tree was removed.
+
+With one credential the order is as before. No format or protocol changes, since a path in the trash already names the credential.
+
+| Rejected option | Problem |
+| --- | --- |
+| Purge the largest credential first | A mistaken `rm -r` of a large dataset would go before old checkpoints |
+| The first condition alone | So would `rm -r /datasets/*`, which adds no memory |
+| An equal share for each credential | Many credentials with tiny trees would leave a busy one almost no trash |
+| Refuse the loop's creates | Creates are promised not to fail because of the trash |
+| Group by quota | A node that has only a fragment of a tree does not know its former quota. That needs a new stored field |
+
+## Tests
+
+`TrashCredentialTest` in `tests/simulation/scenarios/trash_memory_test.cc`. Two of its tests fail without the fix, and the other two describe the first two rejected options.
+On real nodes of 128 MiB, the three trees outlasted loops with trees of 40, 3,000 and 20,000 files, the last in three fragments.
+
+## Cost
+
+The index takes about 32 bytes more for each tree. A busy credential keeps as little as half of the trash that it kept before.
+
+## What stays open
+
+`QuotaProtectsTheTrashOfOthers` is expected to fail: clients that share a credential still displace each other's trees. So do several loops of which none has half of the
+trash, and a loop that sets an old `mtime_ns` on its directories.
