@@ -116,7 +116,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is out of memory or disk; its shards refuse creates."
       - alert: RidgewayMemoryNearLimit
-        expr: ridgeway_resident_bytes / ridgeway_memory_limit_bytes > 0.8
+        expr: >
+          (ridgeway_resident_bytes + ridgeway_memory_reserve_bytes)
+          / ridgeway_memory_limit_bytes > 0.8
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -20,3 +20,16 @@ tests:
       - expr: *critical
         eval_time: 2h
         exp_samples: [{labels: '{alertname="RidgewayNoNodeAnswers"}', value: 1}]
+  # In MiB. Node a refuses creates at this size. Node b has the same fraction, but no reserve.
+  - interval: 1m
+    input_series:
+      - {series: 'ridgeway_resident_bytes{instance="a"}', values: 101x20}
+      - {series: 'ridgeway_memory_reserve_bytes{instance="a"}', values: 8x20}
+      - {series: 'ridgeway_memory_limit_bytes{instance="a"}', values: 128x20}
+      - {series: 'ridgeway_resident_bytes{instance="b"}', values: 202x20}
+      - {series: 'ridgeway_memory_reserve_bytes{instance="b"}', values: 0x20}
+      - {series: 'ridgeway_memory_limit_bytes{instance="b"}', values: 256x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="RidgewayMemoryNearLimit",alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]

@@ -347,8 +347,10 @@ class Daemon {
 
   std::future<DaemonMetrics> RequestMetrics() {
     std::packaged_task<DaemonMetrics()> task([this] {
-      return DaemonMetrics{node_->GetMetrics(), endpoint_->GetStatistics(),
-                           slice_monitor_.histograms()};
+      DaemonMetrics metrics{node_->GetMetrics(), endpoint_->GetStatistics(),
+                            slice_monitor_.histograms()};
+      metrics.memory_reserve_bytes = GetMemoryReserveBytes(metrics.node.load.memory_limit_bytes());
+      return metrics;
     });
     std::future<DaemonMetrics> future = task.get_future();
     loop_->Post(std::move(task));

@@ -188,6 +188,8 @@ void AddShardMetrics(const NodeMetrics::Group& shard, MetricList& list) {
 std::string FormatMetrics(const DaemonMetrics& metrics) {
   MetricList list;
   AddNodeMetrics(metrics.node, list);
+  list.Add("memory_reserve_bytes", metrics.memory_reserve_bytes,
+           "The part of a small memory limit that counts as resident.");
   AddHotReadMetrics(metrics.node.hot_reads, list);
   AddEndpointMetrics(metrics.endpoint, list);
   for (size_t index = 0; index < kWorkClassNames.size(); ++index) {

@@ -12,6 +12,7 @@ struct DaemonMetrics {
   NodeMetrics node;
   NodeEndpointStatistics endpoint;
   SliceHistograms slices;
+  uint64_t memory_reserve_bytes = 0;  // See NodeOptions.
 };
 
 // In the Prometheus text format. No label holds a user's text.
