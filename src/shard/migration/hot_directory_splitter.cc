@@ -7,6 +7,7 @@
 #include "base/path.h"
 #include "protocol/request_id.h"
 #include "routing/packed_routes.h"
+#include "shard/coordination/memory_reservation.h"
 #include "shard/serving/bulk_write.h"
 
 namespace ridgeway {
@@ -21,6 +22,15 @@ constexpr Duration kReportLifetime = 4s;
 constexpr double kOverloadRateFactor = 3;
 constexpr uint64_t kRouteGapStep = uint64_t{1} << 26;
 constexpr NameHash kMaxSpreadHashCount = kMaxNameHash / 8;
+
+// A repeated split, as after a failed handover, finds its partitions and adds no route.
+uint64_t CountNewRoutes(const PartitionTable& partitions, std::string_view path,
+                        const FragmentPlan& plan) {
+  return std::ranges::count_if(plan.fragments, [&](const Fragment& fragment) {
+    const Partition* partition = partitions.FindByKey({path, fragment.range.first});
+    return partition == nullptr || partition->prefix != path || partition->range != fragment.range;
+  });
+}
 
 }  // namespace
 
@@ -159,6 +169,12 @@ std::set<ShardId> HotDirectorySplitter::FindOwners(std::string_view path) const 
 void HotDirectorySplitter::SplitDirectory(const std::string& path, FragmentPlan plan,
                                           double writes_per_second) {
   if (plan.fragments.empty() || !CanStartHandover(path)) return;
+  const uint64_t route_count = CountNewRoutes(context_.state.name_space.partitions(), path, plan);
+  if (!TryReserveRouteMemory(context_.node, route_count * path.size())) {
+    ReportOverload(path, "a node has no memory for more routes with this prefix");
+    AddHandover(path, nullptr);
+    return AllowNextHandover(path, kReplanDelay);
+  }
   std::erase_if(timeout_times_, [this](const auto& item) {
     return context_.loop.Now() - item.second > kInlineRetryDelay;
   });

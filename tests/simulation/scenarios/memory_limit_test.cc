@@ -1,7 +1,9 @@
 // Work other than a create on a running node must not exceed the memory limit either.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
+#include "shard/load/fragment_planner.h"
 #include "simulation/scenarios/large_files.h"
 
 namespace ridgeway::simulation {
@@ -32,6 +34,71 @@ TEST(MemoryLimitTest, RenamesToLongerNamesEndWithTheReserve) {
   EXPECT_EQ(code, kNoSpace);
   EXPECT_LT(MeasureStates(test, test.GetLeaderIndex(kFirstShard)), kLimitBytes);
   EXPECT_EQ(test.Wait(test.StartRename(fmt::format("/{}", kFileCount - 1), "/same")), kOk);
+}
+
+TEST(MemoryLimitTest, HotSplitReservesTheMemoryOfItsRoutes) {
+  Scenario test(1, [](size_t, NodeOptions& options) { options.memory_limit_bytes = 1 << 20; });
+  FragmentPlan plan;
+  constexpr NameHash kFragmentHashCount = kMaxNameHash / kMaxFragmentsPerSplit + 1;
+  for (NameHash index = 0; index < kMaxFragmentsPerSplit; ++index) {
+    const NameHash first_hash = index * kFragmentHashCount;
+    plan.fragments.push_back({{first_hash, first_hash + (kFragmentHashCount - 1)}, /*shard=*/2});
+  }
+  // Returns the number of moved fragments.
+  const auto split_directory = [&](const std::string& path) {
+    test.Mkdir(path);
+    ClusterMember& node = *test.cluster().FindMember(test.GetLeaderIndex(kFirstShard));
+    test.GetLeaderMachine(kFirstShard).GetProcess()->GetLoop().StartTimer({}, [&] {
+      node.replicas().FindReplica(kFirstShard)->SplitHotDirectory(path, plan);
+    });
+    test.simulator().RunFor(2s);
+    test.Create(path + "/file");
+    return test.FindLeaderState(2)->name_space.partitions().FindBelow(path).size();
+  };
+  std::string long_path;
+  while (long_path.size() < 3700) long_path += "/" + std::string(250, 'x');
+  EXPECT_EQ(split_directory(long_path), 0) << "these routes take 2 MiB on each node";
+  EXPECT_EQ(split_directory("/short"), kMaxFragmentsPerSplit);
+}
+
+// A known issue: each location in a record of the garbage queue is as wide as the widest one.
+TEST(MemoryLimitTest, KnownIssueQueuedLocationsOutgrowTheirFiles) {
+  constexpr uint64_t kLimitBytes = 1 << 20;
+  Scenario test(1, [](size_t, NodeOptions& options) { options.memory_limit_bytes = kLimitBytes; });
+  pb::ControlRequest request;
+  pb::GarbageSettings& settings =
+      *request.mutable_garbage()->mutable_command()->mutable_configure();
+  settings.set_version(1);
+  settings.set_enabled(true);
+  ASSERT_EQ(test.Wait(test.StartControl(request)), kOk);
+  test.Mkdir("/tree");
+  const size_t leader_index = test.GetLeaderIndex(kFirstShard);
+  for (uint64_t index = 1; MeasureStates(test, leader_index) < kLimitBytes * 6 / 10; ++index) {
+    const bool is_wide = index % 2 == 0;
+    CreateOptions options;
+    for (uint32_t server = 0; server < (is_wide ? 1 : 250); ++server) {
+      options.locations.push_back({server, is_wide ? UINT64_MAX - index : index});
+    }
+    const Future create = test.StartOnLoop([&](AsyncClient& client, const auto& done) {
+      client.Create(fmt::format("/tree/{}", index), options,
+                    [done](const auto& result) { done(result.code()); });
+    });
+    ASSERT_EQ(test.Wait(create), kOk);
+  }
+  ASSERT_EQ(test.Wait(test.StartRemoveTree("/tree")), kOk);
+  test.simulator().RunFor(10s);
+  const uint64_t state_bytes = MeasureStates(test, leader_index);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(state_bytes, kLimitBytes), "state_bytes");
+
+  for (int count = 0; count < 50; ++count) {
+    request.set_read_garbage(100'000);
+    const auto reply = test.cluster().Control(request);
+    ASSERT_TRUE(reply.ok());
+    *request.mutable_acknowledge_garbage() = reply->garbage_batch().receipt();
+    ASSERT_TRUE(test.cluster().Control(request).ok());
+    test.simulator().RunFor(200ms);
+  }
+  test.Create("/file");
 }
 
 // The parameter selects renames to names of the same length, or updates of the size and the time.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "raft/snapshot/snapshot_header.h"
 #include "simulation/scenarios/trash_fixture.h"
 
 namespace ridgeway::simulation {
@@ -17,13 +18,15 @@ struct ReplaySettings {
 
 class ReplayMemoryTest : protected ReplaySettings, public TrashTest {
  protected:
-  ReplayMemoryTest()
-      : TrashTest([this](size_t, NodeOptions& options) {
-          options.replacement_delay = 1h;
-          options.memory_limit_bytes = limit_bytes;
-          options.raft.max_state_bytes = max_state_bytes;
-          options.raft.min_snapshot_log_bytes = min_snapshot_log_bytes;
-        }) {}
+  explicit ReplayMemoryTest(uint32_t replica_count = 3)
+      : TrashTest(
+            [this](size_t, NodeOptions& options) {
+              options.replacement_delay = 1h;
+              options.memory_limit_bytes = limit_bytes;
+              options.raft.max_state_bytes = max_state_bytes;
+              options.raft.min_snapshot_log_bytes = min_snapshot_log_bytes;
+            },
+            replica_count) {}
 
   void WriteAndRemoveTree(const std::string& path) {
     ASSERT_EQ(CreateLargeFiles(path, 1200), 0);
@@ -153,6 +156,58 @@ TEST_F(ReplayMemoryTest, RemovedTreeKeepsItsMemoryUntilTheSnapshot) {
   EXPECT_LE(MeasurePeakBytes(1s) + removed_bytes_, limit_bytes);
   lock_devices(false);
   while (++index < kFileCount) ASSERT_EQ(create_file(index), kOk);
+}
+
+class FiveReplicaReplayTest : public ReplayMemoryTest {
+ protected:
+  FiveReplicaReplayTest() : ReplayMemoryTest(/*replica_count=*/5) {}
+};
+
+// Writes may take a node to 91%, so its snapshots may hold at most 9% more than its states.
+TEST_F(FiveReplicaReplayTest, SmallRemovalsOnAllShardsLeaveLittleInTheSnapshots) {
+  max_state_bytes = kLimitBytes / 10 * 9;
+  RestartNodes();
+  ASSERT_TRUE(test_.cluster().WaitUntilSettled());
+  for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+    const std::string path = fmt::format("/{}", shard);
+    test_.MkdirOnShard(path, shard);
+    ASSERT_EQ(CreateLargeFiles(path + "/small", 23), 0);
+    ASSERT_EQ(CreateLargeFiles(path + "/large", 100), 0);
+    // The first removal causes a snapshot that has the small tree.
+    for (const char* name : {"/large", "/small"}) {
+      test_.simulator().RunFor(1s);
+      ASSERT_EQ(test_.Wait(test_.StartRemoveTree(path + name)), kOk);
+      test_.simulator().RunFor(5s);
+    }
+  }
+  for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+    FileSystem& file_system = test_.cluster().GetMachine(index).GetProcess()->GetFileSystem();
+    uint64_t snapshot_bytes = 0;
+    for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+      const auto file =
+          file_system.Open(raft::GetSnapshotFileName(shard), FileSystem::OpenMode::kExisting);
+      if (file.ok()) snapshot_bytes += *(*file)->GetSize();
+    }
+    EXPECT_GT(snapshot_bytes, 0);
+    EXPECT_LT(snapshot_bytes, kLimitBytes * 9 / 100);
+  }
+}
+
+// A known issue: a restart loads each stored snapshot, whatever the limit is.
+TEST_F(ReplayMemoryTest, KnownIssueRestartLoadsSnapshotsAboveALoweredLimit) {
+  min_snapshot_log_bytes = 4 << 10;
+  RestartNodes();
+  ASSERT_EQ(CreateLargeFiles("/tree", 2400), 0);
+  test_.simulator().RunFor(5s);
+  const size_t index = ListNodesOfFirstShard()[0];
+  limit_bytes = kLimitBytes;
+  max_state_bytes = kLimitBytes / 10 * 9;
+  RestartNodes({index});
+  test_.simulator().RunFor(500ms);
+  const uint64_t state_bytes =
+      test_.cluster().FindMember(index)->replicas().host().GetReservedStateBytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(state_bytes, kLimitBytes), "state_bytes");
+  EXPECT_EQ(test_.Wait(test_.StartRemoveTree("/tree")), kOk);
 }
 
 // A known issue: nothing reserved the memory for this replay, as with a log of an earlier release.

@@ -11,8 +11,9 @@ class TrashTest : public testing::Test {
  protected:
   using enum ErrorCode;
 
-  explicit TrashTest(std::function<void(size_t index, NodeOptions&)> configure_node = nullptr)
-      : test_(1, std::move(configure_node)) {}
+  explicit TrashTest(std::function<void(size_t index, NodeOptions&)> configure_node = nullptr,
+                     uint32_t replica_count = 3)
+      : test_(1, std::move(configure_node), replica_count) {}
 
   std::vector<std::string> ListTrashedPaths() {
     std::vector<std::string> paths;
