@@ -24,6 +24,12 @@ constexpr Duration kDistantFuture = std::chrono::years(250);
 // A smaller step of the issue time only aligns it with another node's.
 constexpr Duration kMaxSteadyStep = 10ms;
 
+// After a restart of all nodes, shards refuse a client that is 24 hours ahead of the stored issue
+// time. So clients learn of a larger step than this one only once the controller has stored it, or
+// after the timeout, because writes must not need the controller.
+constexpr Duration kMaxUnstoredStep = 12h;
+constexpr Duration kStepStorageTimeout = 5s;
+
 // With its own, a node has the three failure domains that a median needs.
 constexpr size_t kSuccessorDomainCount = 2;
 
@@ -115,6 +121,15 @@ void ClockSynchronizer::AdvanceIssueTime(int64_t time_us) {
   issue_offset_us_ += step_us;
   if (step_us > kMaxSteadyStep / 1us) issue_time_stepped_at_ = loop_.Now();
   if (step_us > kMaxClockSkew / 1us) timer_.Start({}, [this] { RunRound(); });
+  if (step_us > kMaxUnstoredStep / 1us) step_storage_deadline_ = loop_.Now() + kStepStorageTimeout;
+}
+
+bool ClockSynchronizer::CanReportIssueTime() const {
+  const TimePoint now = loop_.Now();
+  // It is 0 in a new cluster, and under the controller of an earlier release.
+  const int64_t stored_time_us = copy_.map().settings().min_issue_time_us();
+  return IsSynchronized() && (now >= step_storage_deadline_ || stored_time_us == 0 ||
+                              GetIssueTimeUs(now) - stored_time_us <= kMaxUnstoredStep / 1us);
 }
 
 bool ClockSynchronizer::LeadsWithoutOtherClocks() const {

@@ -48,6 +48,7 @@ class ClockSynchronizer final : public ClusterTime {
   }
   void AdvanceIssueTime(int64_t time_us) override;
   bool IsSynchronized() const override { return loop_.Now() < synchronized_until_; }
+  bool CanReportIssueTime() const override;
 
  private:
   // Here and below, an offset is a clock's time minus the local monotonic time.
@@ -84,6 +85,7 @@ class ClockSynchronizer final : public ClusterTime {
   bool is_confirmed_ = false;  // Of `wall_offset_`.
   int64_t issue_offset_us_ = 0;
   TimePoint issue_time_stepped_at_ = loop_.Now();
+  TimePoint step_storage_deadline_ = TimePoint::min();
   bool is_tied_ = false;
   bool has_wall_time_ = false;
   bool has_replayed_logs_ = false;

@@ -52,6 +52,9 @@ class ClusterTime {
   // False while the node is cut off from the other hosts or replays its logs, so that its issue
   // time may be behind.
   virtual bool IsSynchronized() const = 0;
+
+  // False unless IsSynchronized, and while a restart could undo a large step of the issue time.
+  virtual bool CanReportIssueTime() const = 0;
 };
 
 }  // namespace ridgeway

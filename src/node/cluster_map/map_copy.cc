@@ -71,7 +71,7 @@ void MapCopy::AddLocations(ShardId shard, pb::RouteUpdate& update) const {
   update.set_has_full_log(static_cast<SpaceLevel>(std::max(local_space_level_, max_space_level_)) >=
                           SpaceLevel::kRemovalsOnly);
   update.set_hash_seed(hash_seed_);
-  if (time_.IsSynchronized()) update.set_issue_time_us(time_.GetIssueTimeUs(loop_.Now()));
+  if (time_.CanReportIssueTime()) update.set_issue_time_us(time_.GetIssueTimeUs(loop_.Now()));
 }
 
 void MapCopy::AddLocation(ShardId shard, pb::RouteUpdate& update) const {

@@ -53,6 +53,27 @@ class ClockScenarioTest : public testing::TestWithParam<Duration> {
     }
   }
 
+  void SetDisksStalled(bool is_stalled) {
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      test_.cluster().GetMachine(index).GetDisk().GetConditions().is_stalled = is_stalled;
+    }
+  }
+
+  // Starts a client `client_delay` after a clock step that reaches no disk, and undoes the step.
+  void EraseClockStep(Duration client_delay) {
+    SetDisksStalled(true);
+    JumpClocks(kNodeCount, GetParam());
+    test_.simulator().RunFor(client_delay);
+    test_.ReplaceClient();
+    ASSERT_EQ(test_.Lookup("/1"), ErrorCode::kOk);
+    JumpClocks(kNodeCount, -GetParam());
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      test_.cluster().GetMachine(index).LosePower();
+    }
+    SetDisksStalled(false);
+    RestartCluster();
+  }
+
   void RestartCluster() {
     for (size_t index = 0; index < kNodeCount; ++index) test_.cluster().GetMachine(index).Kill();
     for (size_t index = 0; index < kNodeCount; ++index) test_.cluster().StartNode(index);
@@ -186,22 +207,17 @@ TEST_P(ClockScenarioTest, ClientWritesAfterAClockStepThatWasCorrectedBeforeARest
   UseEveryShard();
 }
 
-// A known issue for a step of over 24 hours: only the client still has that issue time.
 TEST_P(ClockScenarioTest, ClientWritesAfterAPowerLossErasesAClockStep) {
-  const auto set_disks_stalled = [this](bool is_stalled) {
-    for (size_t index = 0; index < kNodeCount; ++index) {
-      test_.cluster().GetMachine(index).GetDisk().GetConditions().is_stalled = is_stalled;
-    }
-  };
-  set_disks_stalled(true);
-  JumpClocks(kNodeCount, GetParam());
-  test_.simulator().RunFor(2s);
-  test_.ReplaceClient();
-  ASSERT_EQ(test_.Lookup("/1"), ErrorCode::kOk);
-  JumpClocks(kNodeCount, -GetParam());
-  for (size_t index = 0; index < kNodeCount; ++index) test_.cluster().GetMachine(index).LosePower();
-  set_disks_stalled(false);
-  RestartCluster();
+  EraseClockStep(2s);
+  UseEveryShard();
+  test_.simulator().RunFor(3min);
+  UseEveryShard();
+}
+
+// For a step of over 24 hours: the nodes report it unstored after 5 s, and only the client keeps
+// it.
+TEST_P(ClockScenarioTest, KnownIssuePowerLossErasesAReportedClockStep) {
+  EraseClockStep(8s);
   const ErrorCode create_code = test_.Wait(test_.StartCreate("/1/first"));
   if (GetParam() > 24h) {
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, ErrorCode::kOk), "create_code");
