@@ -24,18 +24,23 @@ witnesses: with five voters, a leader that missed the replacement counts the old
 The pin first compared the addresses of connections. A tester of the fix, a model, named second addresses of the hosts as seeds, so each process had two, and the
 cluster never served. Each message now carries a hash of its sender's advertised address (`PeerMessengerTest`).
 
-**Open: both processes exit.** On 32 nodes, that tester saw this in 2 of 128 starts of a stale original. A peer whose pin has expired delivers its evidence before
-the probe's echo arrives (`KnownIssuePeerWithAnExpiredPinStopsBothProcesses`). Superseding nothing for 240 ms after the detection of an old disk passed that test (superseding-delay.patch). It was
-withdrawn because simulation seed 782 then failed: after the faults had ended, a `restore_tree` exceeded its client's timeout of 1.3 s. The delay had only shifted
-that seed's timing onto another bug (bug-unstored-issue-time.md).
+**Both processes exited.** On 32 nodes, that tester saw this in 2 of 128 starts of a stale original. A peer whose pin had expired delivered its evidence before
+the probe's echo arrived. A process now supersedes nothing for 240 ms after it has detected its old disk (`PeerWithAnExpiredPinDoesNotStopTheRunningProcess`).
+That change was first withdrawn because simulation seed 782 failed, but it had only shifted the seed's timing onto another bug (bug-unstored-issue-time.md).
+A running process that takes longer to answer the probe counts as paused, and is superseded.
 
-**What stays undecidable.** A process that reaches no node that has seen the other one gets the messages of an honest restart during an outage, which must resume
-(bug-unwitnessed-rollback.md). That needs a block-level clone, five voters of which one missed the move, or a group with one voter. A process that stays cut off while 256 further
+**Five voters.** The restarted original has a new boot, which nobody has superseded. If it reached only the voter that had missed the move, it trusted its disk, and
+that voter could lead with it and one witness. This was first listed as undecidable, but the witness passes on the boot that the copy superseded, which is in the
+original's history. A process that receives such a boot, and did not supersede it itself, now recovers as from an old disk. The voter needs the witness's pre-vote,
+so the boot arrives no later than the vote request. `OriginalLearnsOfTheMoveFromAVoterThatMissedIt` and the test after it had two majorities before.
+
+**What stays undecidable.** A process that reaches no node that has heard of the other one gets the messages of an honest restart during an outage, which must resume
+(bug-unwitnessed-rollback.md). That needs a block-level clone, or a group with one voter. A process that stays cut off while 256 further
 boots are superseded is accepted again. Two clones of a running virtual machine share their boot, and only their addresses can separate them.
 
 **Tests.** `DuplicateNodeTest` counts the sides of a partition that acknowledge one create. `tests/cluster/test_duplicate_node.py` shows the lost file.
 `VoteFloorFromTheLeaderDoesNotHideAVoterFromItsRecovery` now has four voters, since with three the leader alone no longer ends a recovery.
 
-**Cost.** A recovery from a copy takes up to three more ticks, and with three voters needs a direct link to both others. A node that moves within a second of a power
-loss waits for the rest of that second. Two Raft messages, three node messages, four bytes in each message between nodes, and format 3 of the node metadata.
+**Cost.** A recovery from a copy takes up to three more ticks, or 360 ms from an old disk, and with three voters needs a direct link to both others. A node that moves within a second of a power
+loss waits for the rest of that second. If any peer accepts a stale copy, the intact node recovers too. Two Raft messages, three node messages, four bytes in each message between nodes, and format 3 of the node metadata.
 Unreleased builds of feature version 5 from before this fix cannot run beside later ones.

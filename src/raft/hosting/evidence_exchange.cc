@@ -25,8 +25,7 @@ bool EvidenceExchange::ConsumeEvidence(NodeId sender, const DiskVersion& disk_ve
                                        Message& message) {
   switch (message.type) {
     case MessageType::kDiskEvidence:
-      AdoptEvidence(sender, message.payload);
-      if (host_.rollback_detector.IsHistoryDurable()) {
+      if (AdoptEvidence(sender, message.payload) && host_.rollback_detector.IsHistoryDurable()) {
         host_.outbox.Add(sender,
                          {.type = MessageType::kDiskEvidenceReply, .payload = message.payload});
       }
@@ -47,7 +46,7 @@ bool EvidenceExchange::ConsumeEvidence(NodeId sender, const DiskVersion& disk_ve
              (disk_version.position == 0 || !host_.rollback_detector.AreBootsDurable());
     case MessageType::kRecoveryReply: {
       ByteReader reader(message.payload);
-      AdoptEvidence(sender, reader.ReadBytes());
+      if (!AdoptEvidence(sender, reader.ReadBytes())) return true;
       message.payload = reader.remaining();
       return !reader.ok();
     }
@@ -66,23 +65,29 @@ bool EvidenceExchange::ConsumeEvidence(NodeId sender, const DiskVersion& disk_ve
 }
 
 void EvidenceExchange::CheckEvidence(NodeId witness, std::string_view evidence) {
-  if (host_.rollback_detector.CheckEvidence(evidence)) {
-    RIDGEWAY_COVER("raft.rollback_detected");
-    spdlog::warn("event=old_disk_detected node={} witness={} action=[recovering every replica]",
-                 host_.node, witness);
-    for (auto& [id, replica] : directory_.GetReplicas()) {
-      replica.UpdateConsensus().RestartRecovery();
-    }
-    if (host_.rollback_detector.HasResumedFromOldDisk()) {
-      spdlog::error("event=resumed_from_old_disk node={} message=[acknowledged writes may be lost]",
-                    host_.node);
-    }
+  RollbackDetector& detector = host_.rollback_detector;
+  const bool had_resumed = detector.HasResumedFromOldDisk();
+  if (detector.CheckEvidence(evidence)) RecoverReplicas(witness);
+  if (!had_resumed && detector.HasResumedFromOldDisk()) {
+    spdlog::error("event=resumed_from_old_disk node={} message=[acknowledged writes may be lost]",
+                  host_.node);
   }
 }
 
-void EvidenceExchange::AdoptEvidence(NodeId witness, std::string_view evidence) {
+void EvidenceExchange::RecoverReplicas(NodeId witness) {
+  RIDGEWAY_COVER("raft.rollback_detected");
+  // If the forgotten boot still runs, its peers stop this process in the meantime.
+  superseding_time_ = host_.loop.Now() + host_.options.election_timeout;
+  spdlog::warn("event=old_disk_detected node={} witness={} action=[recovering every replica]",
+               host_.node, witness);
+  for (auto& [id, replica] : directory_.GetReplicas()) replica.UpdateConsensus().RestartRecovery();
+}
+
+bool EvidenceExchange::AdoptEvidence(NodeId witness, std::string_view evidence) {
   CheckEvidence(witness, evidence);
-  if (host_.rollback_detector.SupersedeBoots(evidence)) {
+  const bool is_delayed =
+      host_.loop.Now() < superseding_time_ && host_.rollback_detector.ShowsRollback(evidence);
+  if (!is_delayed && host_.rollback_detector.SupersedeBoots(evidence)) {
     // The peers that have replied so far may still count the superseded boots.
     for (auto& [id, replica] : directory_.GetReplicas()) {
       if (replica.GetState().is_recovering) replica.UpdateConsensus().RestartRecovery();
@@ -91,11 +96,12 @@ void EvidenceExchange::AdoptEvidence(NodeId witness, std::string_view evidence) 
   if (!evidence.empty() && host_.rollback_detector.HasResumedWithout(witness)) {
     host_.outbox.Add(witness, {.type = MessageType::kRollbackNotice});
   }
+  return !is_delayed;
 }
 
 void EvidenceExchange::HandleSupersededBoots(NodeId sender, const Message& message) {
   RollbackDetector& detector = host_.rollback_detector;
-  detector.MergeSupersededBoots(message.payload);
+  const bool is_disk_stale = detector.MergeSupersededBoots(message.payload);
   if (detector.GetSupersededBoots().Contains(host_.node, detector.GetOwnDiskVersion().boot_nonce)) {
     return host_.Fail(
         Status(ErrorCode::kExists,
@@ -103,6 +109,7 @@ void EvidenceExchange::HandleSupersededBoots(NodeId sender, const Message& messa
                            "data directory; to run both, empty this directory",
                            host_.node)));
   }
+  if (is_disk_stale) RecoverReplicas(sender);
   host_.outbox.Add(sender, {.type = MessageType::kSupersededBootsReply, .nonce = message.nonce});
 }
 

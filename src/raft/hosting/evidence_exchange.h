@@ -24,13 +24,16 @@ class EvidenceExchange {
   void CheckEvidence(NodeId witness, std::string_view evidence);
 
  private:
-  void AdoptEvidence(NodeId witness, std::string_view evidence);
+  // Returns false if the message with `evidence` must be dropped. Its sender repeats it.
+  bool AdoptEvidence(NodeId witness, std::string_view evidence);
+  void RecoverReplicas(NodeId witness);
   void HandleSupersededBoots(NodeId sender, const Message& message);
   bool ShouldDelayRemoval(NodeId sender, GroupId group);
 
   HostContext& host_;
   ReplicaDirectory& directory_;
   std::map<GroupId, TimePoint> first_removal_times_;
+  TimePoint superseding_time_;  // Before it, no evidence supersedes a boot.
 };
 
 }  // namespace ridgeway::raft

@@ -218,6 +218,11 @@ bool RollbackDetector::ShowsRollback(const Boot& witnessed) const {
          (known == history_.end() || known->position < witnessed.position);
 }
 
+bool RollbackDetector::ShowsRollback(std::string_view evidence) const {
+  return std::ranges::any_of(DecodeBoots(evidence),
+                             [this](const Boot& witnessed) { return ShowsRollback(witnessed); });
+}
+
 bool RollbackDetector::CheckEvidence(std::string_view evidence) {
   bool shows_rollback = false;
   for (const Boot& witnessed : DecodeBoots(evidence)) {
@@ -227,7 +232,11 @@ bool RollbackDetector::CheckEvidence(std::string_view evidence) {
       lost_boot_nonce_ = std::min(lost_boot_nonce_, witnessed.nonce);
     }
   }
-  if (!shows_rollback || std::exchange(has_detected_rollback_, true)) return false;
+  return shows_rollback && RecordRollback();
+}
+
+bool RollbackDetector::RecordRollback() {
+  if (std::exchange(has_detected_rollback_, true)) return false;
   ++rollback_count_;
   Save();
   history_sequence_ = save_sequence_;
@@ -249,8 +258,17 @@ bool RollbackDetector::SupersedeBoots(std::string_view evidence) {
   return true;
 }
 
-void RollbackDetector::MergeSupersededBoots(std::string_view encoding) {
-  has_unsaved_boots_ |= superseded_boots_.MergeEncoding(encoding);
+bool RollbackDetector::MergeSupersededBoots(std::string_view encoding) {
+  if (encoding == superseded_boots_.GetEncoding()) return false;
+  const SupersededBoots previous_boots = superseded_boots_;
+  if (!superseded_boots_.MergeEncoding(encoding)) return false;
+  has_unsaved_boots_ = true;
+  // This disk already has the boots that its own processes have superseded.
+  const auto is_added = [&](uint64_t nonce) {
+    return superseded_boots_.Contains(node_, nonce) && !previous_boots.Contains(node_, nonce);
+  };
+  return (is_added(boot_nonce_) || std::ranges::any_of(history_, is_added, &Boot::nonce)) &&
+         RecordRollback();
 }
 
 void RollbackDetector::RecordAbsentPeer(NodeId peer) {

@@ -67,12 +67,17 @@ class RollbackDetector {
   // returns true, once for each boot.
   bool CheckEvidence(std::string_view evidence);
 
+  bool ShowsRollback(std::string_view evidence) const;
+
   // Requires CheckEvidence. Supersedes the boots by which `evidence` shows a rollback, so that it
   // shows none until the next rollback. Returns false if there are none.
   bool SupersedeBoots(std::string_view evidence);
 
   const SupersededBoots& GetSupersededBoots() const { return superseded_boots_; }
-  void MergeSupersededBoots(std::string_view encoding);
+
+  // If `encoding` shows that another process has continued from a copy of this disk, changes the
+  // epoch and returns true, like CheckEvidence.
+  bool MergeSupersededBoots(std::string_view encoding);
 
   // True if each boot that this node knows of a peer, and each superseded one, is durable.
   bool AreBootsDurable() const {
@@ -116,6 +121,7 @@ class RollbackDetector {
   void RestoreFirstFormat(ByteReader& reader, const RecoveredLog& recovered);
   void RestoreBoots(ByteReader& reader, const RecoveredLog& recovered);
   bool ShowsRollback(const Boot& witnessed) const;
+  bool RecordRollback();  // Returns false if this boot has already recorded one.
   void AddToHistory(const Boot& boot);
   Peer& FindOrAddPeer(NodeId peer);
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest-spi.h>
 
+#include <set>
+
 #include "simulation/cluster/cluster_fixture.h"
 
 namespace ridgeway::simulation {
@@ -35,8 +37,19 @@ class DuplicateNodeTest : public ClusterFixture {
     simulator_.RunFor(10s);
   }
 
+  // Of five voters, node 0 misses the move, and node 1 loses its link to the original permanently.
+  void MoveNodeWithoutFirstVoter() {
+    StartOriginals(5);
+    PartitionNodes({0}, {1, 2, 3, copy_});
+    MoveNode();
+    const std::set<Address> link = {GetMachine(1).GetAddress(), GetMachine(original_).GetAddress()};
+    simulator_.GetNetwork().SetFilter([link](const Message& message) {
+      return link != std::set<Address>{message.source, message.destination};
+    });
+  }
+
   void TearDown() override {
-    EXPECT_LE(cluster_->GetFatalErrors().size(), max_exit_count_);
+    EXPECT_LE(cluster_->GetFatalErrors().size(), 1);
     for (const Status& error : cluster_->GetFatalErrors()) {
       EXPECT_THAT(error.ToString(), HasSubstr("with a copy of this data directory"));
     }
@@ -74,7 +87,6 @@ class DuplicateNodeTest : public ClusterFixture {
 
   size_t original_ = 0;
   size_t copy_ = 0;
-  size_t max_exit_count_ = 1;
 };
 
 TEST_P(DuplicateNodeTest, OriginalOfAMovedNodeExits) {
@@ -145,9 +157,7 @@ TEST_P(DuplicateNodeTest, OriginalExitsWithoutALinkToItsCopy) {
   EXPECT_EQ(CountMajorities({0, 1, original_}, {2, 3, copy_}), 1);
 }
 
-// A known issue: the original supersedes the running process before its probe is answered.
-TEST_P(DuplicateNodeTest, KnownIssuePeerWithAnExpiredPinStopsBothProcesses) {
-  max_exit_count_ = 2;
+TEST_P(DuplicateNodeTest, PeerWithAnExpiredPinDoesNotStopTheRunningProcess) {
   StartOriginals(5);
   MoveNode();
   PartitionNodes({0}, {copy_});
@@ -156,7 +166,7 @@ TEST_P(DuplicateNodeTest, KnownIssuePeerWithAnExpiredPinStopsBothProcesses) {
   cluster_->StartNode(original_);
   simulator_.RunFor(5s);
   EXPECT_FALSE(GetMachine(original_).IsRunning());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(GetMachine(copy_).IsRunning()), "IsRunning");
+  EXPECT_TRUE(GetMachine(copy_).IsRunning());
 }
 
 TEST_P(DuplicateNodeTest, RefusedOriginalDoesNotTrustAVoterThatMissedTheMove) {
@@ -169,6 +179,30 @@ TEST_P(DuplicateNodeTest, RefusedOriginalDoesNotTrustAVoterThatMissedTheMove) {
   ASSERT_NE(cluster_->FindMember(original_), nullptr);
   EXPECT_THAT(cluster_->FindMember(original_)->replicas().host().GetGroupStatuses(),
               testing::Each(testing::Field(&raft::GroupStatus::is_recovering, true)));
+}
+
+TEST_P(DuplicateNodeTest, OriginalLearnsOfTheMoveFromAVoterThatMissedIt) {
+  MoveNodeWithoutFirstVoter();
+  simulator_.GetNetwork().Heal();
+  PartitionNodes({0}, {copy_});
+  simulator_.RunFor(5s);
+  PartitionNodes({0, 1, original_}, {2, 3, copy_});
+  cluster_->StartNode(original_);
+  EXPECT_EQ(CountMajorities({0, 1, original_}, {2, 3, copy_}), 1);
+}
+
+TEST_P(DuplicateNodeTest, OriginalThatHasResumedStopsVotingWhenItLearnsOfTheMove) {
+  MoveNodeWithoutFirstVoter();
+  PartitionNodes({original_}, {2, 3, copy_});
+  cluster_->StartNode(original_);
+  simulator_.RunFor(5s);
+  simulator_.GetNetwork().Heal();
+  PartitionNodes({0}, {copy_});
+  PartitionNodes({original_}, {2, 3, copy_});
+  simulator_.RunFor(5s);
+  GetMachine(original_).LosePower();
+  cluster_->StartNode(original_);
+  EXPECT_EQ(CountMajorities({0, 1, original_}, {2, 3, copy_}), 1);
 }
 
 TEST_P(DuplicateNodeTest, CopyDoesNotVoteBeforeEachMajorityHasAWitness) {
