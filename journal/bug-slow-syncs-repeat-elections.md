@@ -1,4 +1,4 @@
-# With syncs of a second, elections repeat after a restart (open)
+# With syncs of a second, elections repeated after a restart
 
 **Found by** a tester of the fixes, a model. With syncs of 1.2 s on three nodes, a restart of the leader left its shard without one for 25 to over 50 s.
 In the simulator, with that disk latency, most runs have no leader after 200 s. At 600 ms, 2 of 20 have none.
@@ -10,9 +10,14 @@ In the simulator, with that disk latency, most runs have no leader after 200 s. 
 3. Timeouts start before the local sync, and a restarted replica has no latency samples, so it has no allowance.
 4. A vote took up to 4.8 s to become durable, but `kMaxWriteLatency` limits the allowance to 3 s.
 
-**Failed attempts.** A limit of 5 s alone left 18 to over 200 s. Four changes together (slow-sync-election.patch) gave 10 to 16 s in 30 runs: that limit, the allowance after the first pre-vote of a term,
-the allowance after a rejected vote, and no timeout while a stalled disk holds a vote. They were not kept, because two tests then failed, for causes that were not traced.
-`WriteToSlowDisksIsAnsweredOrRefusedWithin500Milliseconds` measured 514 ms, and seed 2 of `GroupsStaySafeAndRecover` left an empty replica on a node outside its group.
-The first failure turned out to be independent of them (bug-dependent-calls-block-others.md).
+**Fix.** Four changes together gave 10 to 16 s in 30 runs: a limit of 5 s, the allowance after the first pre-vote of a term,
+the allowance after a rejected vote, and no timeout while a stalled disk holds a vote.
 
-**Test.** `KnownIssueSlowSyncsRepeatElectionsAfterARestart`.
+**Failed attempts.** The limit alone left 18 to over 200 s. The four changes were first withdrawn because two tests failed, but caused neither failure.
+`WriteToSlowDisksIsAnsweredOrRefusedWithin500Milliseconds` measured 514 ms (bug-dependent-calls-block-others.md). And seed 2 of `GroupsStaySafeAndRecover` left an
+empty replica on a node outside its group. That replica asked only its creator whether it was a member, and the creator had left the group before it. An empty
+replica now also asks the voters that its recovery found. A real node asks the leader in the cluster map too, which that test's hosts do not have.
+
+**Tests.** `ShardWithSlowSyncsElectsALeaderAfterARestart`, `EmptyReplicaQueriesTheVotersThatItsRecoveryFound`.
+
+**Cost.** If a replica's last two sampled writes took 20 ms or more, a candidate that fails delays that replica's campaign by three times that latency, at most 15 s.

@@ -15,6 +15,12 @@ Election::Election(ReplicaState& state) : state_(state), last_gap_time_(state.en
 }
 
 void Election::Advance() {
+  // Votes and vote requests are sent only after their sync, so their timeout starts then.
+  if (state_.leader == kNoNode && state_.conditions.is_disk_stalled &&
+      !state_.IsHardStateDurable()) {
+    deadline_ = std::max(deadline_, state_.environment.Now() + state_.options.election_timeout +
+                                        state_.GetSyncAllowance());
+  }
   if (state_.role != Role::kLeader && state_.environment.Now() >= GetDeadline()) HandleTimeout();
   // A single voter gets no reply, and a candidate's own vote counts only once it is durable.
   if (state_.role == Role::kPreCandidate || state_.role == Role::kCandidate) CountVotes();
@@ -41,6 +47,7 @@ void Election::HandleLeaderContact(NodeId leader) {
   state_.role = Role::kFollower;
   state_.leader = previous_leader_ = leader;
   leader_contact_time_ = now;
+  support_expiry_ = {};
   if (now >= state_.term_skip_expiry) state_.last_skipped_term = 0;
   failed_campaign_count_ = 0;
   UpdateLeaderTimeout();
@@ -100,7 +107,13 @@ bool Election::DecidePreVote(NodeId candidate, const Message& request) {
       (request.position > state_.log.GetLast() || candidate < state_.self)) {
     state_.role = Role::kFollower;
   }
-  support_expiry_ = state_.environment.Now() + state_.options.campaign_stagger;
+  // The candidate requests votes only after its sync. The allowance applies once per term, so that
+  // the retries of a candidate that cannot win do not postpone all other campaigns.
+  const Duration allowance =
+      request.sequence > supported_term_ ? state_.GetSyncAllowance() : Duration();
+  supported_term_ = std::max(supported_term_, request.sequence);
+  support_expiry_ = std::max(
+      support_expiry_, state_.environment.Now() + state_.options.campaign_stagger + allowance);
   if (state_.role != Role::kPreCandidate) deadline_ = std::max(deadline_, support_expiry_);
   return true;
 }
@@ -135,7 +148,10 @@ void Election::HandleVoteReply(NodeId sender, const Message& reply) {
     state_.BecomeFollower(reply.term);
     ScheduleCampaign(GenerateRetryDelay());
   } else if (reply.HasFlag(kRejected) || state_.ConflictsWith(reply.GetCommittedPosition())) {
-    deadline_ = std::min(deadline_, state_.environment.Now() + GenerateRetryDelay());
+    // Another candidate's rejection arrives before the deciding vote, which needs a sync.
+    const Duration allowance =
+        state_.role == Role::kCandidate ? state_.GetSyncAllowance() : Duration();
+    deadline_ = std::min(deadline_, state_.environment.Now() + allowance + GenerateRetryDelay());
   } else {
     InsertNode(supporters_, sender);
     CountVotes();
@@ -211,6 +227,7 @@ void Election::CountVotes() {
 // A replica that sends no pre-votes would otherwise never learn that it has been removed.
 void Election::QueryMembership() {
   std::vector<NodeId> peers = state_.GetVoters();
+  if (peers.empty()) peers = state_.metadata.vote_floor.voters;
   if (state_.last_contact != kNoNode) InsertNode(peers, state_.last_contact);
   for (const NodeId peer : peers) {
     if (peer != state_.self) state_.Send(peer, {.type = MessageType::kMembershipQuery});

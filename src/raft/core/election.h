@@ -53,7 +53,8 @@ class Election {
 
   ReplicaState& state_;
   TimePoint deadline_;
-  TimePoint support_expiry_;  // An earlier campaign would disturb the last supported candidate.
+  TimePoint support_expiry_;     // An earlier campaign would disturb the last supported candidate.
+  uint64_t supported_term_ = 0;  // The highest term for which this replica granted a pre-vote.
   TimePoint leader_contact_time_;
   // Of the last late message from a leader or slow round trip, or else of this replica's start.
   TimePoint last_gap_time_;

@@ -7,7 +7,7 @@ namespace ridgeway::raft {
 namespace {
 
 constexpr size_t kMaxHeldMessageCount = 256;
-constexpr Duration kMaxWriteLatency = 1s;
+constexpr Duration kMaxWriteLatency = 5s;  // A write can wait for several syncs.
 
 }  // namespace
 

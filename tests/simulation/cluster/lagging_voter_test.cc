@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster/cluster_fixture.h"
 
 namespace ridgeway::simulation {
@@ -42,8 +40,7 @@ TEST_P(LaggingVoterTest, ClusterWithSlowSyncsSettles) {
   EXPECT_TRUE(cluster_->WaitUntilSettled(30s)) << GetStatus().DebugString();
 }
 
-// A known issue: the candidates split the vote, and their campaigns expire before the votes sync.
-TEST_P(LaggingVoterTest, KnownIssueSlowSyncsRepeatElectionsAfterARestart) {
+TEST_P(LaggingVoterTest, ShardWithSlowSyncsElectsALeaderAfterARestart) {
   constexpr Duration kDiskLatency = 1200ms;
   StartCluster({});
   const auto set_disk_latency = [&](Duration latency) {
@@ -61,7 +58,7 @@ TEST_P(LaggingVoterTest, KnownIssueSlowSyncsRepeatElectionsAfterARestart) {
   cluster_->StartNode(leader_index);
   const bool has_leader = simulator_.RunUntil(
       [&] { return cluster_->FindLeaderIndex(kFirstShard).has_value(); }, 15 * kDiskLatency);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
+  EXPECT_TRUE(has_leader);
   set_disk_latency(1ms);
   ASSERT_TRUE(cluster_->WaitUntilSettled(30s));
   EXPECT_EQ(Create("/after"), ErrorCode::kOk);

@@ -287,6 +287,29 @@ TEST(ConsensusTest, VoteFloorFromTheLeaderDoesNotHideAVoterFromItsRecovery) {
   EXPECT_TRUE(group.GetState(1).is_recovering);
 }
 
+// The replica's creator may have left the group before this replica did.
+TEST(ConsensusTest, EmptyReplicaQueriesTheVotersThatItsRecoveryFound) {
+  CoreGroup group(4);
+  group.Connect({1, 2, 3});
+  group.GetLeader(1).StepTowardVoters({1, 2, 3}, {});
+  group.Settle();
+  group.Restart(4, {.metadata = {.creator = 2}}, /*is_copy=*/true);
+  group.SetFilter([](const Envelope& envelope) {
+    const MessageType type = envelope.Decode().type;
+    return type == MessageType::kRecoveryQuery || type == MessageType::kRecoveryReply;
+  });
+  group.Settle();
+  ASSERT_FALSE(group.GetState(4).is_recovering);
+  group.TakeUndelivered();
+  group.Campaign(4);
+  std::vector<NodeId> queried_nodes;
+  for (const Envelope& envelope : group.TakeUndelivered()) {
+    if (envelope.Decode().type != MessageType::kMembershipQuery) continue;
+    InsertNode(queried_nodes, envelope.receiver);
+  }
+  EXPECT_THAT(queried_nodes, testing::ElementsAre(1, 2, 3));
+}
+
 TEST(ConsensusTest, SecondMembershipChangeWaitsForTheFirstToCommit) {
   CoreGroup group(5);
   HoldMessagesTo(group, 1);
