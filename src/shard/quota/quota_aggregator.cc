@@ -71,8 +71,12 @@ bool QuotaAggregator::IsRestrictionVerified(const pb::QuotaRestriction& restrict
 
 pb::QuotaRestriction QuotaAggregator::restriction() const {
   pb::QuotaRestriction restriction = restriction_;
+  const bool depends_on_unreported_usage =
+      !IsRestrictive(ComputeRestriction(limits_, latest_usage_)) &&
+      std::ranges::any_of(members_,
+                          [](const auto& member) { return member.second.has_failed_poll; });
   restriction.set_is_unconfirmed(IsRestrictive(restriction) && missing_checksum_ != 0 &&
-                                 HasSilentOwner());
+                                 (HasSilentOwner() || depends_on_unreported_usage));
   return restriction;
 }
 
@@ -135,6 +139,7 @@ void QuotaAggregator::FinishPoll(ShardId shard, const pb::QuotaPollReply* reply)
   const uint64_t round = std::exchange(member.pending_round, 0);
   --pending_poll_count_;
   if (reply == nullptr) {
+    member.has_failed_poll = true;
     if (member.reply.partition_count() > 0 && !std::exchange(member.is_silent, true)) {
       search_interval_ = kMinSearchInterval;
     }
@@ -231,6 +236,7 @@ bool QuotaAggregator::SumReplies(TimePoint now) {
   // One more round tells whether a partition only moved between two replies.
   if (previous_checksum == 0) first_search_round_ = round_ + 2;
   if (missing_checksum_ == 0) {
+    restriction_missing_checksum_ = 0;
     for (auto& [shard, member] : members_) {
       member.base_checksum = member.reply.tiling_checksum();
       member.reply.clear_handovers();
@@ -257,7 +263,10 @@ void QuotaAggregator::VerifySum(bool is_consistent) {
 bool QuotaAggregator::UpdateRestriction(TimePoint now) {
   // A transfer that no reply shows yet can only have lowered the latest sum.
   pb::QuotaRestriction restriction = ComputeRestriction(limits_, latest_usage_);
-  const bool may_be_incomplete = missing_checksum_ != 0 || (unverified_sum_ && !is_exact_);
+  // A restriction that began without some partitions also ends without them.
+  const bool lacks_counted_partition =
+      missing_checksum_ != 0 && missing_checksum_ != restriction_missing_checksum_;
+  const bool may_be_incomplete = lacks_counted_partition || (unverified_sum_ && !is_exact_);
   const pb::QuotaRestriction upper_bound =
       may_be_incomplete ? restriction_ : ComputeRestriction(limits_, usage_ + transferred_usage_);
   restriction.MergeFrom(IntersectRestrictions(upper_bound, restriction_));
@@ -277,6 +286,7 @@ bool QuotaAggregator::UpdateRestriction(TimePoint now) {
     if (now - *unconfirmed_since_ < kConfirmationDelay) return needs_exact_sum_ || unverified_sum_;
     RIDGEWAY_COVER("quota.decides_by_estimate");
   }
+  if (!IsRestrictive(restriction_)) restriction_missing_checksum_ = missing_checksum_;
   return ReplaceRestriction(restriction) || needs_exact_sum_;
 }
 

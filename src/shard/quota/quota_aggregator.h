@@ -33,7 +33,7 @@ class QuotaAggregator {
   bool IsSumAtomic() const;
   bool ExceedsGarbageShare() const;
   const pb::QuotaLimits& limits() const { return limits_; }
-  // It is unconfirmed if the sum may repeat a partition that has left a silent shard.
+  // It is unconfirmed if the sum may lack or repeat a partition of a shard that does not answer.
   pb::QuotaRestriction restriction() const;
   uint64_t round() const { return round_; }
   size_t pending_poll_count() const { return pending_poll_count_; }
@@ -79,7 +79,8 @@ class QuotaAggregator {
     // Bit 0: since its previous reply. Bit 1: between the two replies before.
     uint8_t increase_mask = 0;
     uint8_t decrease_mask = 0;
-    bool is_silent = false;
+    bool has_failed_poll = false;
+    bool is_silent = false;  // The last poll failed, and an earlier reply had partitions.
 
     bool IsEmpty() const { return reply.partition_count() == 0 && reply.handovers().empty(); }
   };
@@ -103,6 +104,8 @@ class QuotaAggregator {
   pb::QuotaLimits limits_;
   pb::QuotaRestriction restriction_;
   uint64_t restriction_round_ = 1;  // The first one that has `restriction_`.
+  // The `missing_checksum_` of the sum that began the restriction. 0 after any complete sum.
+  uint64_t restriction_missing_checksum_ = 0;
   std::optional<TimePoint> unconfirmed_since_;
   TimePoint doubt_end_time_;  // Until then, an exact sum may change the restriction.
   bool needs_exact_sum_ = false;

@@ -284,6 +284,41 @@ TEST_F(QuotaTest, SilentShardCountsWithItsLastUsage) {
   test_.UnblockCalls();
 }
 
+// Shard 3 has been silent since before the quota of /team, which is full without it.
+class UnreportedShardQuotaTest : public QuotaTest {
+ protected:
+  void SetUp() override {
+    test_.BlockCallsTo(3);
+    ASSERT_EQ(SetQuota("/team", {.entry_count = 5}), kOk);
+    test_.Create("/team/a/last");
+    WaitForEnforcement();
+    ASSERT_EQ(Create("/team/a/new"), kQuotaExceeded);
+  }
+
+  void TearDown() override { test_.UnblockCalls(); }
+};
+
+TEST_F(UnreportedShardQuotaTest, DeleteEndsTheRestriction) {
+  ASSERT_EQ(test_.Wait(test_.StartDelete("/team/a/last")), kOk);
+  WaitForEnforcement();
+  EXPECT_EQ(Create("/team/a/new"), kOk);
+  WaitForEnforcement();
+  EXPECT_EQ(Create("/team/a/excess"), kQuotaExceeded);
+}
+
+// The new leader cannot tell whether the usage of shard 3 has caused the restriction.
+TEST_F(UnreportedShardQuotaTest, NewLeaderRefusesGrowthAsRetryable) {
+  const size_t leader_index = test_.GetLeaderIndex(1);
+  test_.cluster().GetMachine(leader_index).Kill();
+  test_.cluster().StartNode(leader_index);
+  ASSERT_EQ(test_.Wait(test_.StartDelete("/team/a/last")), kOk);
+  test_.simulator().RunFor(10s);
+  EXPECT_EQ(Create("/team/a/new"), kUnavailable);
+  test_.UnblockCalls();
+  WaitForEnforcement();
+  EXPECT_EQ(Create("/team/a/new"), kOk);
+}
+
 TEST_F(QuotaTest, ShardThatGetsNoPollsAsksTheOwner) {
   ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
   test_.BlockCallsTo(2);
