@@ -9,3 +9,6 @@ Found by a tester of the trash's fixes, a model. `bug-trash-purged-with-free-mem
 
 Neither of those two designs was coded. The trash of a leaderless shard now shares the reserve of 4% with the delayed locations, unless a replica
 is loading. That bridges a short outage, and the purge after it returns the memory. In a long one, creates still fail once they have used the reserve, as the test shows.
+
+An attempt to exempt all of a leaderless shard's trash did not pass that test either: the trash stays resident, so all writes end at 91%. Unloading the replica is unsafe too.
+Creates would take its memory, and it may be the only survivor, which must be loaded again before anything can purge its trash.
