@@ -24,5 +24,8 @@ passes through Python code. An open writer no longer pickles.
 **Found by the matrix.** With fsspec 2022.11, `DirFileSystem.mv` copies and removes. A transaction deferred only the copy, so its rollback lost
 the file. It now renames. Test: `test_rollback_of_a_wrapper_keeps_a_moved_file`.
 
+**Found by probes of the fix.** `mv` did not see the files of a `simplecache` transaction, and moved the former contents. The `ZipFileSystem` of
+fsspec 2022.11 appends in mode `ab`, where a second archive hides the members of the first. Both now raise.
+
 **Unchanged.** Reads follow fsspec's rules, so a copy stays stale after a change that bypasses the cache's `open`. Evicting it in `rm` or `mv`
 would delete the file that `fsspec.open_local` has given to the program.

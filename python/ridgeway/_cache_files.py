@@ -17,6 +17,7 @@ from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.spec import AbstractFileSystem
 
 from ridgeway._cache_writer import HAS_WRITE_CACHE, CacheEntry, CacheWriter
+from ridgeway._call_stack import is_called_by_zip_file_system
 from ridgeway._transaction import PendingFiles, Transaction
 from ridgeway._wrappers import (create_uncommitted_append_error, delegate_method,
                                 find_wrapped_ridgeway, list_layers)
@@ -97,6 +98,8 @@ def _open_cache_writer(cache: AbstractFileSystem, path: str, mode: str, block_si
     file_system._check_writable(path)
     if "r" in mode and any(get_compression(path, entry.cache.compression) for entry in entries):
         raise ValueError(f"mode {mode!r} does not support a cache with compression")
+    if mode == "ab" and is_called_by_zip_file_system("__init__"):
+        raise ValueError("a zip archive needs a file in mode 'r+b', not 'ab', to keep its members")
     adapt_codecs()
     pending_groups = [group for transaction in _select_transactions(cache)
                       if joins_transaction and (group := transaction.find_pending_files())]

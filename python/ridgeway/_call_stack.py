@@ -85,6 +85,14 @@ def list_block_exceptions() -> list[BaseException]:
             and (error := _find_block_exception(frame)) is not None]
 
 
+def _is_delegating_exit(frame: FrameType) -> bool:
+    """True if `frame` has loaded an attribute `__exit__` more recently than one named `close`."""
+    names = [instruction.argval for instruction in dis.get_instructions(frame.f_code)
+             if instruction.offset < frame.f_lasti and instruction.opcode in dis.hasname
+             and instruction.argval in ("__exit__", "close")]
+    return names[-1:] == ["__exit__"]
+
+
 def is_called_by_wrapper() -> bool:
     """False if the program itself called `close`, be it that of a library's writer.
 
@@ -94,7 +102,7 @@ def is_called_by_wrapper() -> bool:
         if _get_package(frame) == "contextlib" or _find_block_exception(frame) is not None:
             return True
         if _get_package(frame) not in (*_WRAPPER_PACKAGES, "ridgeway"):
-            break
+            return not _list_callers_in(*_WRAPPER_PACKAGES) and _is_delegating_exit(frame)
     return False
 
 
@@ -128,19 +136,6 @@ def find_wrapper_exception() -> BaseException | None:
     return next((error for error in list_wrapper_exits() if error is not None), None)
 
 
-def find_close_exception(ignored_block_count: int) -> BaseException | None:
-    """Returns the exception of the failed block whose context manager calls `close`.
-
-    `ignored_block_count` blocks had already failed when the file was opened.
-    """
-    errors = list_block_exceptions()
-    if len(errors) > ignored_block_count and not list_wrapper_exits() and is_called_by_wrapper():
-        return errors[0]
-    caller = next(_walk_callers(), None)
-    error = None if caller is None else _find_block_exception(caller)  # For an __exit__ in C.
-    return find_wrapper_exception() if error is None else error
-
-
 def is_below_finalizer() -> bool:
     return (_native.is_thread_collecting() or sys.is_finalizing()
             or any(b"PyObject_CallFinalizer" in symbol or _ARROW_DESTRUCTOR_SYMBOL in symbol
@@ -163,16 +158,28 @@ def is_called_by_zip_member_close() -> bool:
                for frame in _list_callers_in("zipfile"))
 
 
+def _is_encoder_close(frame: FrameType, file: object) -> bool:
+    variables = frame.f_locals
+    attributes = getattr(variables.get("self"), "__dict__", {})
+    return (not attributes.get("_finalizing")  # Set by the finalizer of io.IOBase.
+            and any(value is file for value in (*variables.values(), *attributes.values())))
+
+
 def is_called_by_encoder_close(file: object) -> bool:
     """True if the program, and no finalizer, closes an encoder that writes directly to `file`."""
     frames = {frame.f_code.co_name: frame
               for frame in reversed(_list_callers_in(*_ENCODER_PACKAGES))}
     if "close" not in frames or "__del__" in frames:
         return False
-    variables = frames["close"].f_locals
-    attributes = getattr(variables.get("self"), "__dict__", {})
-    return (not attributes.get("_finalizing")  # Set by the finalizer of io.IOBase.
-            and any(value is file for value in (*variables.values(), *attributes.values())))
+    return _is_encoder_close(frames["close"], file)
+
+
+def is_encoder_closing(file: object) -> bool:
+    """True while any thread is closing an encoder of `file`, whose trailer takes several writes."""
+    return any(frame.f_code.co_name == "close" and _get_package(frame) in _ENCODER_PACKAGES
+               and _is_encoder_close(frame, file)
+               for innermost_frame in sys._current_frames().values()
+               for frame, _ in traceback.walk_stack(innermost_frame))
 
 
 def list_call_sites() -> list[tuple[int, int]]:

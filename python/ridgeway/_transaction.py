@@ -70,8 +70,7 @@ class PendingFiles:
         owners = (transaction_owner, _get_current_owner())
         try:
             for file, owner in list(self.files):
-                if owner in owners or not owner.is_running():
-                    file.prepare_commit()
+                file.prepare_commit(may_stay_open=owner not in owners and owner.is_running())
         except BaseException:
             self.complete(commits=False)
             raise
@@ -102,6 +101,9 @@ class Transaction(fsspec.transaction.Transaction):
         self._wrapped_transactions = wrapped_transactions
         self._pending: dict[_Owner, PendingFiles] = {}
         self._superseded_owners: set[_Owner] = set()
+        self._wrapping_transactions: set[weakref.ref[Transaction]] = set()
+        for references in (each._wrapping_transactions for each in wrapped_transactions):
+            references.add(weakref.ref(self, references.discard))
 
     def __enter__(self) -> Transaction:
         self.enter_block()
@@ -162,6 +164,9 @@ class Transaction(fsspec.transaction.Transaction):
 
     def check_no_pending_file(self, paths: list[str]) -> None:
         """Raises if the commit would write a file at or below one of `paths`."""
+        for reference in list(self._wrapping_transactions):
+            if (transaction := reference()) and transaction.is_started_by_caller():
+                transaction.check_no_pending_file(paths)
         checked_paths = set(map(_normalize_path, paths))
         for file, _ in (self.find_pending_files() or PendingFiles()).files:
             file_path = _normalize_path(file.path)

@@ -287,6 +287,12 @@ def test_zip_archive_can_be_extended_in_place(file_system, cache, path):
     assert zipfile.ZipFile(file_system.open(path)).namelist() == ["first", "second"]
 
 
+def test_zip_file_system_cannot_append_to_an_unreadable_archive(file_system, cache, path):
+    with pytest.raises(ValueError, match="needs a file in mode"):
+        fsspec.filesystem("zip", fo=fsspec.core.OpenFile(cache, path, "ab"), mode="a")
+    assert file_system.cat(path) == b"old"
+
+
 @pytest.mark.parametrize("protocol", ["filecache", "simplecache"])
 def test_write_refreshes_a_copy_that_has_the_name_of_its_file(file_system, path, protocol):
     cache = create_cache(protocol, file_system, same_names=True)

@@ -158,6 +158,14 @@ def test_rollback_of_a_wrapper_keeps_a_moved_file(file_system, wrapper, path):
     assert file_system.cat(f"{path}-moved") == b"old"
 
 
+def test_wrapper_refuses_to_move_an_uncommitted_file(file_system, wrapper, path):
+    with wrapper.transaction:
+        write_contents(wrapper, path, b"new")
+        with pytest.raises(OSError, match="only after its transaction"):
+            wrapper.mv(path, f"{path}-moved")
+    assert file_system.cat(path) == b"new"
+
+
 def test_wrapper_of_another_file_system_keeps_its_transaction(tmp_path):
     wrapper = DirFileSystem(str(tmp_path), fsspec.filesystem("file"))
     assert wrapper.transaction.fs is wrapper

@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import gzip
 import io
 import os
 import pickle
 import subprocess
 import sys
+import threading
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -236,6 +239,57 @@ def test_transaction_publishes_no_file_that_another_thread_still_writes(file_sys
         file.write(b", second half")
         file.close()
     assert file_system.cat(path) == (b"old" if fails else b"first half, second half")
+
+
+def test_transaction_commits_the_compressed_file_of_a_running_thread(file_system, path):
+    def write_file():
+        with gzip.open(file_system.open(path, "wb"), "wb") as file:
+            file.write(b"new")
+
+    with ThreadPoolExecutor(1) as pool, file_system.transaction:
+        pool.submit(write_file).result()
+    assert gzip.decompress(file_system.cat(path)) == b"new"
+
+
+def test_transaction_publishes_no_partial_trailer_of_another_thread(file_system, path):
+    barrier = threading.Barrier(2, timeout=120)
+    write_field = gzip.write32u
+
+    def wait_and_write_field(output, value):
+        if value == zlib.crc32(b"new"):  # `close` has written only the last compressed block.
+            barrier.wait()
+            barrier.wait()
+        write_field(output, value)
+
+    def write_file():
+        file = file_system.open(path, "wb")
+        with gzip.open(file, "wb") as compressor:
+            compressor.write(b"new")
+        file.close()
+
+    with mock.patch("gzip.write32u", wait_and_write_field), ThreadPoolExecutor(1) as pool:
+        with file_system.transaction:
+            future = pool.submit(write_file)
+            barrier.wait()
+        contents = file_system.cat(path)
+        barrier.wait()
+        future.result()
+    assert (contents, gzip.decompress(file_system.cat(path))) == (b"old", b"new")
+
+
+@pytest.mark.parametrize("delegates", [False, True])
+def test_delegated_exit_of_a_text_wrapper_keeps_the_former_file(file_system, path, delegates):
+    class Owner(contextlib.AbstractContextManager):
+        def __exit__(self, *details):
+            if delegates:
+                return file.__exit__(*details)
+            file.close()
+
+    file = io.TextIOWrapper(file_system.open(path, "wb"))
+    with pytest.raises(KeyError), Owner():
+        file.write("new")
+        raise KeyError
+    assert file_system.cat(path) == (b"old" if delegates else b"new")
 
 
 def test_interpreter_exits_with_an_open_writer_of_an_asynchronous_store(cluster, path, tmp_path):
