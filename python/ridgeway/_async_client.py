@@ -30,7 +30,7 @@ class _Connection:
         loop = asyncio.get_running_loop()
         with self._lock:
             if self._futures and loop is not self._loop:
-                raise RuntimeError("the AsyncClient has pending operations on another event loop")
+                self._cancel_abandoned_operations()
             token = start(*arguments)
             if not self._futures:
                 self._loop = loop
@@ -41,9 +41,17 @@ class _Connection:
         finally:
             with self._lock:
                 self.backend.cancel(token)
-                del self._futures[token]
+                self._futures.pop(token, None)
                 if not self._futures:
                     loop.remove_reader(self.backend.fileno())
+
+    def _cancel_abandoned_operations(self) -> None:
+        """Raises unless the event loop of the pending operations is closed."""
+        if self._loop is None or not self._loop.is_closed():
+            raise RuntimeError("the AsyncClient has pending operations on another event loop")
+        futures, self._futures = self._futures, {}
+        for token in futures:
+            self.backend.cancel(token)
 
     def iterate_scan(self, scan: _native.Scan) -> AsyncIterator[Any]:
         return AsyncScanIterator(lambda: self.run_operation(scan.read_page))

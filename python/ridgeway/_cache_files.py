@@ -7,6 +7,8 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import os
+import secrets
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -178,6 +180,36 @@ def _adapt_check_file(check_file: Callable[..., Any]) -> Callable[..., Any]:
     return find_local_file
 
 
+def download_cached_copy(download_file: Callable[[str], None], local_path: str) -> None:
+    """A cache takes any file at `local_path` for a complete copy of the current version."""
+    temporary_path = os.path.join(os.path.dirname(local_path), f"staging-{secrets.token_hex(8)}")
+    try:
+        download_file(temporary_path)
+        os.replace(temporary_path, local_path)
+    except BaseException:
+        for path in (temporary_path, local_path):
+            with contextlib.suppress(OSError):
+                os.remove(path)
+        raise
+
+
+def _guard_decompression(open_method: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(open_method)
+    def open_reader(cache: AbstractFileSystem, path: str, *arguments: Any, **options: Any) -> Any:
+        """A cache with `compression` fills its copy in place, without `get_file`."""
+        is_downloading = (cache.compression and find_wrapped_ridgeway(cache) is not None
+                          and not cache._check_file(path))
+        try:
+            return open_method(cache, path, *arguments, **options)
+        except BaseException:
+            if is_downloading:
+                with contextlib.suppress(OSError):
+                    os.remove(CacheEntry(cache, cache._strip_protocol(path)).get_local_path())
+            raise
+
+    return open_reader
+
+
 def _pipe_file(cache: AbstractFileSystem, *arguments: Any, **options: Any) -> None:
     """simplecache would ignore the mode "create", and overwrite the file."""
     type(list_layers(cache)[-1]).pipe_file(cache, *arguments, **options)
@@ -185,10 +217,11 @@ def _pipe_file(cache: AbstractFileSystem, *arguments: Any, **options: Any) -> No
 
 def adapt_cache_files() -> None:
     CachingFileSystem.open = _delegate_writes(CachingFileSystem.open, open_writer)
-    for cache_type in (CachingFileSystem, WholeFileCacheFileSystem, SimpleCacheFileSystem):
-        cache_type._open = _delegate_writes(cache_type._open, _open_cache_writer)
     for cache_type in (WholeFileCacheFileSystem, SimpleCacheFileSystem):
         cache_type._check_file = _adapt_check_file(cache_type._check_file)
+        cache_type._open = _guard_decompression(cache_type._open)
+    for cache_type in (CachingFileSystem, WholeFileCacheFileSystem, SimpleCacheFileSystem):
+        cache_type._open = _delegate_writes(cache_type._open, _open_cache_writer)
     WholeFileCacheFileSystem.open_many = _adapt_open_many(WholeFileCacheFileSystem.open_many)
     WholeFileCacheFileSystem.commit_many = delegate_method(WholeFileCacheFileSystem.commit_many,
                                                            _close_files)

@@ -153,6 +153,12 @@ def is_called_by_zip_file_system(method_name: str) -> bool:
                for frame in _list_callers_in("fsspec", "zipfile"))
 
 
+def is_called_by_cache_download() -> bool:
+    """The lambda of a cache only forwards a call, such as the program's `get`."""
+    return any(frame.f_globals["__name__"] == "fsspec.implementations.cached"
+               and frame.f_code.co_name != "<lambda>" for frame in _list_callers_in("fsspec"))
+
+
 def is_called_by_zip_member_close() -> bool:
     return any(frame.f_code.co_name == "close" and isinstance(frame.f_locals["self"], io.IOBase)
                for frame in _list_callers_in("zipfile"))

@@ -21,8 +21,8 @@ import fsspec
 
 from ridgeway import Client, Entry
 from ridgeway._arrow_copy import adapt_arrow_copy
-from ridgeway._cache_files import adapt_cache_files
-from ridgeway._call_stack import find_wrapper_exception
+from ridgeway._cache_files import adapt_cache_files, download_cached_copy
+from ridgeway._call_stack import find_wrapper_exception, is_called_by_cache_download
 from ridgeway._contents import Contents, FileReader
 from ridgeway._errors import is_refusal
 from ridgeway._transaction import Transaction
@@ -67,8 +67,10 @@ def _count_components(path: str) -> int:
 
 
 def _omit_descendants(paths: list[str]) -> list[str]:
-    all_paths = set(map(PurePosixPath, paths))
-    return [path for path in paths if all_paths.isdisjoint(PurePosixPath(path).parents)]
+    """Keeps the children of the root, which cannot be removed, and invalid paths with ".."."""
+    ancestors = {PurePosixPath(path) for path in paths if _count_components(path)}
+    return [path for path in paths
+            if ".." in path.split("/") or ancestors.isdisjoint(PurePosixPath(path).parents)]
 
 
 def _describe_entry(path: str, entry: Entry) -> dict[str, Any]:
@@ -440,6 +442,12 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         """Takes one lookup, and reads only the requested bytes."""
         return self._get_contents(path).read_range(start, end)
 
+    def get_file(self, rpath: str, lpath: Any = None, *arguments: Any, **options: Any) -> None:
+        get_file = super().get_file
+        if not is_called_by_cache_download():
+            return get_file(rpath, lpath, *arguments, **options)
+        download_cached_copy(lambda target: get_file(rpath, target, *arguments, **options), lpath)
+
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
         with self.open(path, "xb" if _is_exclusive(mode) else "wb", **options) as file:
             file.write(value)
@@ -527,6 +535,8 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         paths = sorted({name for item in (path if isinstance(path, list) else [path])
                         for name in self._expand_removal(item, maxdepth if recursive else None)},
                        reverse=True)
+        if recursive and not is_limited:  # The trash must receive each directory with its files.
+            paths = _omit_descendants(paths)
         for name, result in zip(paths, self.client.delete_many(paths)):
             if not isinstance(result, IsADirectoryError):
                 if isinstance(result, OSError):

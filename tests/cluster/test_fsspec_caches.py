@@ -262,6 +262,39 @@ def test_second_append_of_a_transaction_is_conditional(file_system, cache, path)
     assert (file_system.cat(path), cache.cat(path)) == (b"o", b"o")
 
 
+@pytest.mark.parametrize("protocol", ["filecache", "simplecache"])
+@pytest.mark.parametrize("method_name, compression", [
+    ("cat", None), ("cat_file", None), ("cat_file", "gzip")])
+def test_cache_keeps_no_partial_download(file_system, path, protocol, method_name, compression):
+    file_system.pipe(path, gzip.compress(b"new") if compression else b"new")
+    read_file = getattr(create_cache(protocol, file_system, compression=compression), method_name)
+    with mock.patch.object(file_system.object_store, "read_range", side_effect=TimeoutError):
+        with pytest.raises(TimeoutError):
+            read_file(path)
+    assert read_file(path) == b"new"
+
+
+def test_reader_does_not_see_a_download_in_progress(file_system, cache, path):
+    store = file_system.object_store
+    read_range = store.read_range
+    concurrent_results = []
+
+    def read_concurrently(*arguments):
+        with mock.patch.object(store, "read_range", read_range):
+            concurrent_results.append(cache.cat(path))
+        return read_range(*arguments)
+
+    with mock.patch.object(store, "read_range", read_concurrently):
+        assert cache.cat(path) == b"old"
+    assert concurrent_results == [b"old"]
+
+
+def test_get_of_a_cache_writes_through_a_symbolic_link(cache, path, tmp_path):
+    (tmp_path / "link").symlink_to(tmp_path / "target")
+    cache.get(path, str(tmp_path / "link"))
+    assert (tmp_path / "target").read_bytes() == b"old"
+
+
 def test_exclusive_pipe_file_keeps_an_existing_file(file_system, cache, path):
     with pytest.raises(FileExistsError):
         cache.pipe_file(path, b"new", mode="create")

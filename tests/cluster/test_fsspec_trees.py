@@ -139,3 +139,12 @@ def test_recursive_copy_fails_if_its_source_goes(file_system, directory):
     with mock.patch.object(file_system, "cp_file", remove_and_copy):
         with pytest.raises(FileNotFoundError):
             file_system.copy(f"{directory}/seed1", f"{directory}/copy", recursive=True)
+
+
+def test_recursive_rm_of_a_pattern_moves_the_files_to_the_trash(file_system, directory):
+    file_system.rm(f"{directory}/**", recursive=True)
+    client = file_system.client
+    names = [entry.name for tree in client.list_trash()
+             if f"{tree.path}/".startswith(f"{directory}/")
+             for _, entry in client.walk(tree.trash_path)]
+    assert (names.count("model"), file_system.find(directory)) == (3, [])

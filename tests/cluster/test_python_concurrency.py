@@ -143,6 +143,19 @@ def test_asyncio_client_survives_cancellation_and_a_new_loop(stopped_cluster):
     assert asyncio.run(client.create_many([("/f", 4)]))[0].size == 4
 
 
+def test_asyncio_client_survives_a_loop_that_closed_with_a_pending_call(stopped_cluster):
+    client = ridgeway.AsyncClient(stopped_cluster.config_path, timeout=600)
+    loop = asyncio.new_event_loop()
+    task = loop.create_task(client.create("/abandoned"))
+    loop.run_until_complete(asyncio.sleep(0))
+    loop.close()
+    with pytest.raises(asyncio.TimeoutError):
+        asyncio.run(asyncio.wait_for(client.lookup("/"), 0.2))
+    stopped_cluster.start()
+    assert asyncio.run(client.lookup_many(["/abandoned"])) == [None]
+    task.get_coro().close()
+
+
 def test_asyncio_client_refuses_a_second_loop_while_the_first_starts_a_call(stopped_cluster):
     client = ridgeway.AsyncClient(stopped_cluster.config_path, timeout=600)
     second_calls = []

@@ -1,0 +1,16 @@
+# A cache served a partial download as the whole file
+
+**Found by** the client tester, a model.
+
+**Symptom.** After one read error of the object store, a retried read through `simplecache` or `filecache` returned 8 MiB of a 20 MB file. A
+retried append stored that prefix.
+
+**Cause.** fsspec downloads to the final path of the cached copy, and takes any file there for complete.
+
+**Fix.** For a cache, `get_file` downloads to a temporary name and renames. A program's own `get` still writes in place, since its target may be a
+link or a pipe. A cache with `compression` does not call `get_file`, so its copy is removed after an error. Appends no longer
+[read the copy](bug-fsspec-cache-shared-copy.md).
+
+**Test.** `test_cache_keeps_no_partial_download`, and the two tests after it.
+
+**Cost.** A killed process leaves a file `staging-*` in the cache's directory. With `compression`, fsspec still fills the copy in place.
