@@ -14,6 +14,7 @@ import pytest
 from fsspec.implementations import cached
 
 import ridgeway
+from expected_failure import convert_setup_assertions
 from test_fsspec_transactions import write_contents
 from test_fsspec_writer_owners import run_program
 from test_fsspec_writers import file_system, path
@@ -293,6 +294,17 @@ def test_get_of_a_cache_writes_through_a_symbolic_link(cache, path, tmp_path):
     (tmp_path / "link").symlink_to(tmp_path / "target")
     cache.get(path, str(tmp_path / "link"))
     assert (tmp_path / "target").read_bytes() == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec keeps the cached copy")
+def test_mv_of_a_cache_refreshes_the_copy_of_its_destination(request):
+    with convert_setup_assertions():
+        file_system, path = map(request.getfixturevalue, ["file_system", "path"])
+        cache = create_cache("simplecache", file_system)
+        assert cache.cat(path) == b"old"
+    file_system.pipe(f"{path}-source", b"new")
+    cache.mv(f"{path}-source", path)
+    assert cache.cat(path) == b"new"
 
 
 def test_exclusive_pipe_file_keeps_an_existing_file(file_system, cache, path):
