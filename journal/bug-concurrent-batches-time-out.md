@@ -8,11 +8,13 @@
 **Fix.** A write batch starts with an equal share of 2,048 items. Its `BatchWindow` doubles while items take under 125 ms, and halves, down to that share, while they take over 250 ms.
 A single batch behaves as before. On real nodes, the 100 threads took 5.2 s without an error; before, 12.8 s with 41,000 errors.
 
+400 threads with `lookup_many` failed in the same way, in 243 of 400 batches. Lookups use the same window, with shares of 8,192.
+
 **Rejected.** With one limit for all batches, those for a paused shard would block the others.
 
-**Failed attempt.** With shares of 4,096 items, some still expired on a simulated shard that applies 6,600 writes a second.
+**Failed attempt.** With shares of 4,096 items, some still expired on a simulated shard that applies 6,600 writes a second. So did 5% of the lookups, with shares of 32,768.
 
-**Tests.** `ConcurrentBatchesTest`. Two of its three tests bound the fix's cost, and pass without it.
+**Tests.** `ConcurrentBatchesTest`. Two of its four tests bound the fix's cost, and pass without it.
 
-**Cost.** Concurrent write batches need a few more round trips, and one more timeout to fail on a shard that is down. If every write takes over 250 ms, they are together
+**Cost.** Concurrent batches need a few more round trips, and one more timeout to fail on a shard that is down. If every write takes over 250 ms, write batches are together
 only as fast as one. A shard that needs over 500 ms for 2,048 writes is still overloaded: at 2,200 a second, 5% of the items expired, and 66% before.

@@ -24,7 +24,11 @@ class ClientCore {
     return lookup_cache_;
   }
   ClientStatistics& statistics() { return statistics_; }
-  size_t& write_batch_count() { return write_batch_count_; }
+
+  // The number of write batches, or of lookup batches, that have not ended.
+  size_t& GetBatchCount(bool is_write) {
+    return is_write ? write_batch_count_ : lookup_batch_count_;
+  }
 
   // Starts to load the members that every call uses. A training process evicts the client from the
   // CPU's caches between two requests.
@@ -64,7 +68,8 @@ class ClientCore {
  private:
   const std::shared_ptr<CallScheduler> scheduler_;
   std::map<void*, std::shared_ptr<void>> states_;
-  size_t write_batch_count_ = 0;  // Of those that have not ended.
+  size_t write_batch_count_ = 0;
+  size_t lookup_batch_count_ = 0;
   LookupCache lookup_cache_;
   const size_t max_path_bytes_;
   ClientStatistics statistics_;

@@ -39,8 +39,7 @@ BatchRun::BatchRun(ClientCore& core, size_t item_count, bool is_write)
     : core_(core),
       item_count_(item_count),
       is_write_(is_write),
-      window_(is_write ? ++core.write_batch_count() : 1, core.dispatcher().timeout(),
-              core.loop().Now()) {}
+      window_(is_write, ++core.GetBatchCount(is_write), core.dispatcher().timeout(), core.loop()) {}
 
 void BatchRun::Start(const std::shared_ptr<BatchRun>& run) {
   run->core_.RetainState(run);
@@ -50,7 +49,7 @@ void BatchRun::Start(const std::shared_ptr<BatchRun>& run) {
 
 void BatchRun::CompleteItem() {
   --pending_count_;
-  if (is_write_) window_.OnItemCompleted(core_.write_batch_count(), core_.loop().Now());
+  window_.OnItemCompleted(core_.GetBatchCount(is_write_));
   Advance();
 }
 
@@ -61,7 +60,7 @@ void BatchRun::Advance() {
   const bool is_abandoned = IsAbandoned(abandonment_);
   if (!is_abandoned && can_start_group) StartGroup();
   if (pending_count_ > 0) return;
-  if (is_write_) --core_.write_batch_count();
+  --core_.GetBatchCount(is_write_);
   if (!is_abandoned) DeliverResults();
   core_.ReleaseState(this);
 }

@@ -46,7 +46,7 @@ class BatchRun {
   ClientCore& core_;
   const size_t item_count_;
   const bool is_write_;
-  BatchWindow window_;  // That of lookups keeps its maximum size.
+  BatchWindow window_;
   const AbandonmentFlag abandonment_ = OperationScope::GetFlag();
   size_t started_count_ = 0;
   size_t pending_count_ = 0;

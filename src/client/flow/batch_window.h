@@ -5,30 +5,36 @@
 
 #include "base/time.h"
 #include "client/calls/call.h"
+#include "runtime/event_loop.h"
 
 namespace ridgeway {
 
 // Limits the pending items of one batch. An item's timeout runs from its start, so the items of
 // many concurrent batches would otherwise become overdue and expire in the client's own queue.
 //
-// The window shrinks while its items are slow, down to an equal share of kMaxSize. No batch waits
-// for another, whose shard may be down.
+// The window shrinks while its items are slow, down to an equal share of `shared_size_`. No batch
+// waits for another, whose shard may be down.
 class BatchWindow {
  public:
   // More pending lookups than this overflow the processor's cache and cost half as much again. More
   // writes only wait in the shard's queue. See journal/client-speed.md and journal/bulk-load.md.
   static constexpr size_t kMaxSize = 2048;
 
-  // `batch_count` is the number of concurrent batches, including this one.
-  BatchWindow(size_t batch_count, Duration call_timeout, TimePoint now)
-      : call_timeout_(call_timeout), size_(GetMinSize(batch_count)), round_started_at_(now) {}
+  // `batch_count` is the number of concurrent batches with the same `is_write`, including this one.
+  BatchWindow(bool is_write, size_t batch_count, Duration call_timeout, const EventLoop& loop)
+      : loop_(loop),
+        call_timeout_(call_timeout),
+        shared_size_(is_write ? kMaxSize : 4 * kMaxSize),
+        size_(GetMinSize(batch_count)),
+        round_started_at_(loop.Now()) {}
 
   // Items start in groups, so that each shard gets enough of them at once to fill its frames.
   size_t GetGroupSize() const { return size_ / 2; }
 
   // A round ends after two groups, so it takes about as long as one item.
-  void OnItemCompleted(size_t batch_count, TimePoint now) {
+  void OnItemCompleted(size_t batch_count) {
     if (++completed_count_ < 2 * GetGroupSize()) return;
+    const TimePoint now = loop_.Now();
     const Duration latency = now - round_started_at_;
     round_started_at_ = now;
     completed_count_ = 0;
@@ -43,11 +49,13 @@ class BatchWindow {
   }
 
  private:
-  static size_t GetMinSize(size_t batch_count) {
-    return std::clamp<size_t>(kMaxSize / batch_count, 2, kMaxSize);
+  size_t GetMinSize(size_t batch_count) const {
+    return std::clamp<size_t>(shared_size_ / batch_count, 2, kMaxSize);
   }
 
+  const EventLoop& loop_;
   const Duration call_timeout_;
+  const size_t shared_size_;
   size_t size_;
   size_t completed_count_ = 0;  // In this round.
   TimePoint round_started_at_;

@@ -2,7 +2,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-// Many write batches that share one client, as those of a thread pool do.
+// Many batches that share one client, as those of a thread pool do.
 namespace ridgeway::simulation {
 namespace {
 
@@ -53,6 +53,24 @@ TEST_F(ConcurrentBatchesTest, NoItemExpiresWhileTheShardServesTheOtherBatches) {
   test_.ReplaceClient(kTimeout);
   test_.simulator().GetCpuCosts().byte = 500ns;  // The shard applies 13,000 updates a second.
   EXPECT_GT(RunBatches("/a", 100, 700), kTimeout);
+  EXPECT_EQ(failed_count_, 0);
+}
+
+TEST_F(ConcurrentBatchesTest, NoLookupExpiresWhileTheShardServesTheOtherBatches) {
+  constexpr size_t kPathCount = 2000;
+  test_.ReplaceClient(2s);
+  test_.simulator().GetCpuCosts().byte = 150ns;
+  std::vector<Future> batches(300);
+  for (Future& batch : batches) {
+    batch = test_.StartOnLoop([this](AsyncClient& client, const auto& done) {
+      client.LookupMany(
+          std::vector<std::string>(kPathCount, "/a/file-0"), {}, [this, done](const auto& results) {
+            failed_count_ += kPathCount - std::ranges::count_if(results, &Result<Entry>::ok);
+            done(ErrorCode::kOk);
+          });
+    });
+  }
+  for (const Future& batch : batches) test_.Wait(batch);
   EXPECT_EQ(failed_count_, 0);
 }
 
