@@ -53,6 +53,15 @@ bool HasTriedAllReplicas(const Call::Binding& binding) {
   return binding.failure_count >= binding.channel->replicas.addresses().size();
 }
 
+// One lost fragment loses a whole page, and a link with a short queue loses some of each large one.
+// A stream would avoid that too, but its handshakes could prolong an overload.
+void ReducePageSize(Request& request) {
+  constexpr uint32_t kMaxReducedEntryCount = 128;
+  request.max_entry_count = request.max_entry_count == 0 ? kMaxReducedEntryCount
+                                                         : std::clamp(request.max_entry_count / 3,
+                                                                      1U, kMaxReducedEntryCount);
+}
+
 bool IsRouteRecheckDue(const Call::Binding& binding, EventLoop& loop, TimePoint now) {
   return now - binding.first_sent_at >=
          kMinUnresponsiveDuration + loop.GenerateDuration(3 * kMinUnresponsiveDuration);
@@ -302,6 +311,8 @@ RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {
     binding.target = Call::Target::kPreferred;
     return {retry_delay};
   }
+  if (request_class == RequestClass::kScan && binding.timeout_count > 1)
+    ReducePageSize(call.request);
   // A suspicion moves reads to followers, where they cost more, so the hedge budget limits it too.
   if (!is_lost && !TryChargeHedge(call, now)) return {retry_delay};
   binding.needs_token = is_lost;

@@ -104,6 +104,24 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
     }
   }
 
+  uint32_t GetMaxEntryCount() const {
+    if (request_.limit == 0) return page_entry_limit_.value_or(0);
+    return std::min<uint64_t>(request_.limit - entry_count_,
+                              page_entry_limit_.value_or(UINT32_MAX));
+  }
+
+  // RetryPolicy reduces Request::max_entry_count from `initial_count` to `final_count` after
+  // timeouts. The next pages start at that size, and grow by an eighth each.
+  void UpdatePageEntryLimit(uint32_t initial_count, uint32_t final_count) {
+    constexpr uint32_t kMaxLimit = 2048;
+    if (final_count != initial_count) {
+      page_entry_limit_ = final_count;
+    } else if (page_entry_limit_) {
+      *page_entry_limit_ += *page_entry_limit_ / 8 + 1;
+      if (*page_entry_limit_ > kMaxLimit) page_entry_limit_.reset();
+    }
+  }
+
   void RequestPages() {
     const size_t max_page_count = GetMaxPageCount();
     while (HasRanges() && call_count_ + pages_.size() < max_page_count) {
@@ -124,15 +142,14 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
                            requested.last_hash};
     call.request.filter = request_.filter;
     call.request.server = request_.server;
-    if (request_.limit != 0) {
-      call.request.max_entry_count = std::min<uint64_t>(request_.limit - entry_count_, UINT32_MAX);
-    }
+    const uint32_t max_entry_count = call.request.max_entry_count = GetMaxEntryCount();
     call.prefers_stream = call_count_++ > 0 && UsesStreams();
     call.is_deferred = core_.loop().Now() < overdue_until_;
-    call.done = [self = shared_from_this(), range = std::move(range)](Call& call,
-                                                                      const Reply& reply) mutable {
+    call.done = [self = shared_from_this(), range = std::move(range), max_entry_count](
+                    Call& call, const Reply& reply) mutable {
       --self->call_count_;
       self->RecordPageLatency(call);
+      self->UpdatePageEntryLimit(max_entry_count, call.request.max_entry_count);
       if (self->error_.ok()) self->error_ = self->HandleReply(std::move(range), call, reply);
       self->RequestPages();
       self->DeliverResult();
@@ -237,6 +254,7 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   size_t received_bytes_ = 0;
   uint32_t cluster_change_count_ = 0;  // At the last reply.
   size_t datagram_page_count_ = kInitialPageCount;
+  std::optional<uint32_t> page_entry_limit_;
   std::list<EntryPage> pages_;
   uint64_t entry_count_ = 0;
   DiskUsage usage_;
