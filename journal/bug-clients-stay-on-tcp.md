@@ -9,5 +9,5 @@ evicting them.
 
 **Test.** `ClientReturnsFromTcpWithoutAHandshakeOnceDatagramsPass`.
 
-**Not fixed.** While UDP stays blocked, more clients than connections still evict each other. No test shows that.
+**Not fixed.** While UDP stays blocked, more clients than connections still evict each other. `KnownIssueClientsWithoutUdpEvictEachOther` shows that with two clients and one connection.
 The uneven handshakes of a mass restart are [a bug of their own](bug-uneven-handshakes.md).

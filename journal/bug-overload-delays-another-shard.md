@@ -10,4 +10,5 @@
 4,159 µs, the first control 74 µs, and the second 3,817 µs. But a leader that the fault keeps busy delays that control too, so it
 [excused real misses](review-of-loosened-tests.md#changes-since-7b1cf93).
 
-**Test.** Only `tests/independent/run`, in some runs. There is no expected failure.
+**Test.** Only `tests/independent/run`, in some runs. There is no expected failure, because the simulator does not show it: in
+`OverloadAtMostDoublesTheLookupP99OfOtherShards`, the p99 rises by 15%.

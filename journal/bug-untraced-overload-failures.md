@@ -11,5 +11,7 @@
 **Cause of the failures of `publish`.** It starts at its full rate on one shard, in directories of 163 files on average. Few of those live long enough for a leader's split of a hot directory. So the
 controller relieves the shard, and it moves nothing in the first 4 to 16 s of an overload. Its events show the split of the staging directory after 6 s, and of one fragment after 17 s.
 97% of the failed calls ended as `unavailable`. That delay is the balancer's documented policy, so nothing was changed.
+`KnownIssueSuddenOverloadFailsWritesUntilTheBalancerActs` shows it on slow simulated nodes: about 3,000 of 45,000 writes fail, with each of 12 seeds. In a run of 40 s, none
+failed that started after 10 s. On nodes that were 2.5 to 5 times slower still, the failures often lasted for all 40 s; that was not traced.
 
 **Not reproduced.** The 60 s without a split, and the shard that did not recover. They have no test. Batches in an overload were not run again.

@@ -68,6 +68,19 @@ TEST_F(BurstIsolationTest, CheckpointAtMostDoublesTheLookupP99OfOtherShards) {
   EXPECT_LE(p99_ratio, 2);
 }
 
+TEST_F(BurstIsolationTest, OverloadAtMostDoublesTheLookupP99OfOtherShards) {
+  std::vector<AsyncClient*> clients(2000);
+  for (AsyncClient*& client : clients) {
+    ASSERT_EQ(test_.Lookup("/burst"), ErrorCode::kOk);
+    client = test_.ReplaceClient();
+  }
+  const double p99_ratio = MeasureP99Ratio(400'000, [&](size_t index) {
+    test_.UseClient(clients[index % clients.size()]);
+    return test_.StartLookup("/burst");
+  });
+  EXPECT_LE(p99_ratio, 2);
+}
+
 TEST_F(BurstIsolationTest, JobStartAtMostDoublesTheLookupP99OfOtherShards) {
   test_.Create("/burst/manifest");
   const double p99_ratio = MeasureP99Ratio(150'000, [&](size_t) {

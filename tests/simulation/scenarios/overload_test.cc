@@ -1,5 +1,8 @@
+#include <fmt/format.h>
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/open_loop_client.h"
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/open_loop_load.h"
 
 namespace ridgeway::simulation {
 namespace {
@@ -65,6 +68,30 @@ TEST(OverloadScenarioTest, TwoFloodedShardsShareTheNodeAndDoNotDelayTheThird) {
     answer_counts[index % 2] += flood_readers[index].answer_count();
   }
   for (const size_t answer_count : answer_counts) EXPECT_NEAR(answer_count, 10'500, 1'000);
+}
+
+// No directory is hot, so only the balancer can spread the writes. The cluster has capacity for
+// them.
+TEST(OverloadScenarioTest, KnownIssueSuddenOverloadFailsWritesUntilTheBalancerActs) {
+  constexpr size_t kDirectoryCount = 60;
+  constexpr double kWritesPerSecond = 3500;
+  Scenario test;
+  for (size_t index = 0; index < kDirectoryCount; ++index) test.Mkdir(fmt::format("/{}", index));
+  pb::ControlRequest request;
+  request.mutable_set_balancer()->set_enabled(true);
+  ASSERT_EQ(test.Wait(test.StartControl(request)), ErrorCode::kOk);
+  OpenLoopLoad load(test, 1000);
+  test.simulator().GetCpuCosts() = {.client_frame = 180us, .client_reply = 580us, .byte = 200ns};
+  size_t file_count = 0;
+  const auto create_file = [&](AsyncClient& client, const OpenLoopLoad::Completion& done) {
+    ++file_count;
+    client.Create(fmt::format("/{}/file", file_count % kDirectoryCount), {.replace = true},
+                  [done](const auto& result) { done(result.ok()); });
+  };
+  load.OfferRequests(create_file, kWritesPerSecond, 13s);
+  const size_t failed_count = load.Summarize({}).failed_count;
+  test.simulator().GetCpuCosts() = {};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0), "failed_count");
 }
 
 }  // namespace

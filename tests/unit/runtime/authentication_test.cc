@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "runtime/linux/client/file_host_cache.h"
 #include "runtime/linux/net/receive_batch.h"
@@ -53,8 +54,9 @@ std::vector<std::string> DamageDatagram(const std::string& datagram) {
 
 class AuthenticationTest : public LoopbackTest {
  protected:
-  TestNode& StartWildcardNode() {
-    NodeEndpointOptions options = MakeNodeOptions();
+  TestNode& StartWildcardNode() { return StartWildcardNode(MakeNodeOptions()); }
+
+  TestNode& StartWildcardNode(NodeEndpointOptions options) {
     options.advertised_address = options.listen_address;
     options.listen_address = *Address::Parse("0.0.0.0:0");
     return StartNode(options);
@@ -380,6 +382,27 @@ TEST_F(AuthenticationTest, ClientReturnsFromTcpWithoutAHandshakeOnceDatagramsPas
   EXPECT_TRUE(RepeatUntil([&] { client.SendDatagram(address, "again"); },
                           [&] { return node.last_origin.connection_id == 0; }));
   EXPECT_EQ(node.endpoint->GetStatistics().handshake_count, handshake_count);
+}
+
+TEST_F(AuthenticationTest, KnownIssueClientsWithoutUdpEvictEachOther) {
+  constexpr uint64_t kCallCount = 10;
+  NodeEndpointOptions node_options = MakeNodeOptions();
+  node_options.max_client_connection_count = 1;
+  TestNode& node = StartWildcardNode(node_options);
+  const DatagramSink sink(node.address.port);
+  ClientNetworkOptions options = MakeClientOptions();
+  options.udp_retry_interval = 1h;
+  for (int count = 0; count < 2; ++count)
+    ASSERT_TRUE(CallWithRetries(StartClient(options), sink.GetAddress()));
+  const uint64_t initial_count = node.endpoint->GetStatistics().handshake_count;
+  for (uint64_t index = 0; index < kCallCount; ++index) {
+    TestClient& client = *clients[index % 2];
+    const std::string frame = std::to_string(index);
+    ASSERT_TRUE(RepeatUntil([&] { client.SendDatagram(sink.GetAddress(), frame); },
+                            [&] { return node.stream_frames.contains(frame); }));
+  }
+  const uint64_t handshake_count = node.endpoint->GetStatistics().handshake_count - initial_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(handshake_count, kCallCount / 2), "handshake_count");
 }
 
 // An overloaded node loses pings too. Replies to other transports show that UDP works.
