@@ -11,4 +11,13 @@ membership. No run found a real data race.
 | A thread's local storage is freed after its last write | False. The C library synchronizes that without the sanitizer |
 
 Five cluster tests failed. In three, `bash` crashed under the preloaded library. In two, an import into the much slower nodes timed out on an
-early line after 10 s, although later lines succeeded. So newer writes can starve an older one on a saturated shard, which we have not traced.
+early line after 10 s, although later lines succeeded. So newer writes can starve an older one on a saturated shard.
+
+## A second run
+
+On d24d5c9d, the 487 unit tests of those components had no report. 113 cluster tests with sanitized nodes and commands gave the reports of `PageHeap` and
+`ForkGuard` again. With the fence replaced, the 12 tests of backups, garbage and `verify` that were repeated had none. One report was new and is false: `ForkGuard` nests
+its read lock inside another mutex, which cannot deadlock because readers are preferred.
+
+Seven cluster tests failed. Three were [the import's timeouts](bug-import-starves-its-own-lines.md). Three of the silent name server and one of the checkpoint example
+were not traced; their build directory was assembled from two builds.

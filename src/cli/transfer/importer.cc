@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "base/path.h"
 #include "cli/progress_bar.h"
+#include "cli/transfer/batch_limiter.h"
 #include "cli/transfer/bounded_queue.h"
 #include "cli/transfer/directory_creator.h"
 #include "cli/transfer/directory_spreader.h"
@@ -212,11 +213,17 @@ void RunDirectoryStage(DirectoryCreator& creator, DirectorySpreader& spreader,
 }
 
 void RunFileStage(Client& client, const ImportOptions& options, BoundedQueue<Batch>& batches,
-                  ImportTracker& tracker, ProgressBar& progress) {
-  while (const std::optional<Batch> batch = batches.Pop()) {
-    if (tracker.should_abort()) continue;
-    (options.update ? UpdateFiles : CreateFiles)(client, batch->files, options, tracker);
-    progress.AddEntries(batch->files.size());
+                  BatchLimiter& limiter, ImportTracker& tracker, ProgressBar& progress) {
+  for (bool has_batch = true; has_batch;) {
+    limiter.StartBatch();  // Before Pop, so that the batches start in the order of their lines.
+    const std::optional<Batch> batch = batches.Pop();
+    has_batch = batch.has_value();
+    const auto started_at = std::chrono::steady_clock::now();
+    if (has_batch && !tracker.should_abort()) {
+      (options.update ? UpdateFiles : CreateFiles)(client, batch->files, options, tracker);
+      progress.AddEntries(batch->files.size());
+    }
+    limiter.FinishBatch(std::chrono::steady_clock::now() - started_at);
   }
 }
 
@@ -237,11 +244,13 @@ Result<ImportSummary> ImportEntries(const ClientConfig& config, RecordSource& so
   ProgressBar progress("import", source.size_bytes());
   BoundedQueue<Chunk> chunks(2);
   BoundedQueue<Batch> batches(4 * kMaxChunkRecordCount / kMaxBatchRecordCount);
+  BatchLimiter limiter(clients.size(), config.timeout);
   {
     std::vector<std::jthread> threads;
     threads.emplace_back([&] { RunDirectoryStage(*creator, spreader, chunks, batches, progress); });
     for (const auto& client : clients) {
-      threads.emplace_back([&] { RunFileStage(*client, options, batches, tracker, progress); });
+      threads.emplace_back(
+          [&] { RunFileStage(*client, options, batches, limiter, tracker, progress); });
     }
     RunParserStage(source, chunks, tracker);
   }
