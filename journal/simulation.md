@@ -27,6 +27,8 @@ branch of the shard (the rarest, a refusal after 400 ms of waiting, 289 times), 
 | `vote_from_old_disk` | Raft tests only |
 | `commit_old_term` | Raft tests only |
 
+On d24d5c9d, `scripts/check-injected-bugs` caught all 58 injected bugs.
+
 ## A weakness: stale reads
 
 A stale read needs one client that stays with a deposed leader while another writes the same name at the new one, in the
