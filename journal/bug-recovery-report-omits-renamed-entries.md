@@ -8,3 +8,6 @@
 stored history of all renames on every shard, for as long as any replica lags.
 
 **Test.** `test_report_covers_an_old_file_that_was_renamed_into_the_shard`.
+
+**Killed recoveries.** The same tester saw files vanish without `entries_lost` when the command was killed and repeated under load. In 18 such rounds, 4 lost
+8 untouched files without that finding. The directory of each had been renamed after the survivor stopped, so they are this case, and the kills lost no finding.

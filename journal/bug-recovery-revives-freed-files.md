@@ -46,4 +46,6 @@ controller's recovery marks each group's voters as unconfirmed until its leader 
 
 **Open.** A survivor that was cut off or paused gets the same messages as one whose peers were destroyed at that moment. And one that was down when the queue was first
 enabled has the disk of a cluster without a queue. Only a refusal of every recovery of the controller could cover those, and a flag that is always needed would also turn
-off the refusals that rest on evidence. The expected failure is `RecoveryAfterReplacementTest.KnownIssueSurvivorThatWasCutOffRestoresAFreedFile`.
+off the refusals that rest on evidence. The second case alone needs a refusal only after a restart of all survivors, but also in every cluster that
+never had a queue, whose documented procedure would then fail. That was not built. The expected failures are
+`RecoveryAfterReplacementTest.KnownIssueSurvivorThatWasCutOffRestoresAFreedFile` and `ReplacedSurvivorTest.KnownIssueSurvivorWithoutGarbageSettingsRestoresAFreedFile`.

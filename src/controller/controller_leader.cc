@@ -9,6 +9,7 @@
 #include "base/space_level.h"
 #include "controller/reported_quorum.h"
 #include "controller/security_state.h"
+#include "raft/incarnation.h"
 
 namespace ridgeway {
 namespace {
@@ -127,6 +128,16 @@ bool HasLogSpace(const ClusterMap& map) {
          HasReportedQuorum(observed.voters(), observed.replacement(), has_space);
 }
 
+// A recovery of the controller before feature version 5 skipped no ids, and replays that way.
+void SkipIdsOfLegacyRecovery(uint64_t term, MapEditor& editor) {
+  pb::ControllerRecovery recovery;
+  recovery.set_incarnation(raft::GetIncarnation(term));
+  if (recovery.incarnation() == 0 || !editor.map().settings().skipped_ids().empty()) return;
+  pb::ClusterSettings settings = editor.map().settings();
+  *settings.add_skipped_ids() = ChooseSkippedIds(editor.map(), recovery);
+  editor.PutSettings(std::move(settings));
+}
+
 }  // namespace
 
 ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group& group,
@@ -143,6 +154,7 @@ ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group
       periodic_timer_(context.loop),
       reconciliation_timer_(context.loop) {
   if (state.map().version() == 0) InitializeMap();
+  SkipIdsOfLegacyRecovery(group.GetTerm(), editor_);
   for (const pb::Event& event : state.events()) AddEventId(event.id());
   RunPeriodicWork();
 }

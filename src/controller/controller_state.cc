@@ -21,17 +21,6 @@ constexpr NodeId kSkippedNodeIdCount = 10'000;
 constexpr uint64_t kSkippedEventCount = 1'000'000;
 constexpr NodeId kSkippedNodeIdsPerSecond = 16;
 
-pb::SkippedIds ChooseSkippedIds(const ClusterMap& map, const pb::ControllerRecovery& recovery) {
-  pb::SkippedIds skipped;
-  skipped.set_incarnation(recovery.incarnation());
-  skipped.set_time_s(recovery.time_s());
-  skipped.set_first_node(map.GetNextNodeId());
-  skipped.set_last_node(skipped.first_node() + kSkippedNodeIdCount - 1 +
-                        GetSkippedSeconds(recovery.time_s()) * kSkippedNodeIdsPerSecond);
-  skipped.set_first_shard(map.GetShardCount() + 1);
-  return skipped;
-}
-
 // The routes stay as they are, since each shard reports those that the map lacks. The gap in the
 // versions makes every node fetch a snapshot.
 void ApplyRecovery(const pb::ControllerRecovery& recovery, ClusterMap& map) {
@@ -118,6 +107,17 @@ class Loader final : public raft::SnapshotLoader {
 };
 
 }  // namespace
+
+pb::SkippedIds ChooseSkippedIds(const ClusterMap& map, const pb::ControllerRecovery& recovery) {
+  pb::SkippedIds skipped;
+  skipped.set_incarnation(recovery.incarnation());
+  skipped.set_time_s(recovery.time_s());
+  skipped.set_first_node(map.GetNextNodeId());
+  skipped.set_last_node(skipped.first_node() + kSkippedNodeIdCount - 1 +
+                        GetSkippedSeconds(recovery.time_s()) * kSkippedNodeIdsPerSecond);
+  skipped.set_first_shard(map.GetShardCount() + 1);
+  return skipped;
+}
 
 void ControllerState::Apply(const pb::ControllerCommand& command) {
   if (command.has_recovery()) ApplyRecovery(command.recovery(), map_);

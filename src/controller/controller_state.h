@@ -15,6 +15,9 @@ inline constexpr size_t kMaxEventCount = 4096;
 // The sequences of commands follow the map's versions, and so rise with them in a recovery.
 constexpr uint64_t GetMinCommandSequence(uint64_t map_version) { return (map_version << 16) + 1; }
 
+// Returns the ids that the log which `recovery` gave up may have issued beyond those of `map`.
+pb::SkippedIds ChooseSkippedIds(const ClusterMap& map, const pb::ControllerRecovery& recovery);
+
 // What the controller's replicas agree on: the cluster map, and the latest events and commands.
 class ControllerState {
  public:

@@ -89,6 +89,9 @@ class RecoveryMembershipTest : public ClusterFixture {
     }
   }
 
+  // Calls `recover` after the loss of nodes and of a shard that the only survivor does not know.
+  void ExpectUnknownIdsToBeSkipped(absl::FunctionRef<void()> recover);
+
   size_t expected_exit_count_ = 0;
 };
 
@@ -141,7 +144,7 @@ TEST_P(RecoveryMembershipTest, ControllerWithoutASurvivorGetsTheRoutesAgain) {
   FillAllShards("/data");
 }
 
-TEST_P(RecoveryMembershipTest, IdsThatNoSurvivorKnowsAreNotIssuedAgain) {
+void RecoveryMembershipTest::ExpectUnknownIdsToBeSkipped(absl::FunctionRef<void()> recover) {
   StartCluster({.node_count = 3});
   StopNodes({2});
   for (int count = 0; count < 2; ++count) cluster_->AddNode();
@@ -151,7 +154,7 @@ TEST_P(RecoveryMembershipTest, IdsThatNoSurvivorKnowsAreNotIssuedAgain) {
   const NodeId max_lost_node_id = std::max(GetId(3), GetId(4));
   StopNodes({0, 1, 3, 4});
   StartNodes({2});
-  RecoverAll();
+  recover();
 
   for (int count = 0; count < 3; ++count) cluster_->AddNode();
   ASSERT_TRUE(cluster_->WaitUntilSettled());
@@ -165,6 +168,30 @@ TEST_P(RecoveryMembershipTest, IdsThatNoSurvivorKnowsAreNotIssuedAgain) {
   StartNodes({3, 4});
   ASSERT_TRUE(cluster_->WaitUntilSettled());
   ExpectFilledDirectory("/after/files");
+}
+
+TEST_P(RecoveryMembershipTest, IdsThatNoSurvivorKnowsAreNotIssuedAgain) {
+  ExpectUnknownIdsToBeSkipped([this] { RecoverAll(); });
+}
+
+TEST_P(RecoveryMembershipTest, IdsAreSkippedAfterAControllerRecoveryOfFeatureVersion4) {
+  ExpectUnknownIdsToBeSkipped([this] {
+    ClusterMember& survivor = *cluster_->FindMember(2);
+    pb::ControllerCommand command;
+    command.set_format_version(kControllerFormatVersion);
+    pb::ControllerRecovery& recovery = *command.mutable_recovery();
+    *recovery.mutable_newest_map() = survivor.map_copy().map().CreateSnapshotWithoutRoutes();
+    for (const auto& [id, node] : survivor.map_copy().map().nodes()) {
+      if (id != survivor.id()) recovery.add_lost_nodes(id);
+    }
+    ASSERT_TRUE(survivor.replicas()
+                    .host()
+                    .ReformGroup(kControllerGroup, /*incarnation=*/1, command.SerializeAsString(),
+                                 /*first_overwritten_index=*/0)
+                    .ok());
+    simulator_.RunFor(3s);
+    RecoverAll();
+  });
 }
 
 // Both recoveries start the same incarnation of each group, from the same counters.
@@ -234,16 +261,18 @@ TEST_P(RecoveryMembershipTest, KnownIssueRecoveriesOnePeriodApartIssueTheSameIds
 }
 
 // The node with index 2 is the only survivor of a cluster with a garbage queue.
-class RecoveryAfterReplacementTest : public RecoveryMembershipTest {
+class ReplacedSurvivorTest : public RecoveryMembershipTest {
  protected:
-  void SetUp() override {
-    StartCluster({.node_count = 3});
+  void EnableGarbageQueue() {
     pb::ControlRequest request;
     pb::GarbageSettings& settings =
         *request.mutable_garbage()->mutable_command()->mutable_configure();
     settings.set_version(1);
     settings.set_enabled(true);
     ASSERT_TRUE(cluster_->Control(request).ok());
+  }
+
+  void CreateFileWithLocation() {
     CreateOptions options;
     options.locations.push_back({7, 1});
     ASSERT_EQ(Await([&](auto done) { client_->Create("/file", options, done); }), ErrorCode::kOk);
@@ -260,6 +289,33 @@ class RecoveryAfterReplacementTest : public RecoveryMembershipTest {
     });
     ASSERT_TRUE(simulator_.RunUntil([&] { return delivered_count == 1; }, 60s));
     StopNodes({0, 1, 3});
+  }
+};
+
+// A known issue: the survivor has the same disk as in a cluster that never had a garbage queue.
+TEST_P(ReplacedSurvivorTest, KnownIssueSurvivorWithoutGarbageSettingsRestoresAFreedFile) {
+  StartCluster({.node_count = 3});
+  CreateFileWithLocation();
+  StopNodes({2});
+  simulator_.RunFor(3s);
+  EnableGarbageQueue();
+  ReplaceSurvivorAndFreeFile();
+  StartNodes({2});
+  if (const Status status = SimulatedRecovery(simulator_, *cluster_).RecoverAll(); !status.ok()) {
+    ASSERT_THAT(status.message(), HasSubstr("--accept-freed-data"));
+  }
+  ReplaceClient();
+  const ErrorCode code = Lookup("/file");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, ErrorCode::kOk), "code");
+}
+
+// The survivor has the garbage settings.
+class RecoveryAfterReplacementTest : public ReplacedSurvivorTest {
+ protected:
+  void SetUp() override {
+    StartCluster({.node_count = 3});
+    EnableGarbageQueue();
+    CreateFileWithLocation();
   }
 };
 
@@ -346,6 +402,7 @@ TEST_P(RecoveryMembershipTest, RemovedNodeCanBeTheSurvivor) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryAfterReplacementTest, GetTestSeeds());
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryMembershipTest, GetTestSeeds());
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplacedSurvivorTest, GetTestSeeds());
 
 }  // namespace
 }  // namespace ridgeway::simulation
