@@ -364,6 +364,21 @@ TEST_P(CooldownTest, KnownIssueRenameEndsTheCooldownOfAMergedDirectory) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(returned_count, 100), "returned_count");
 }
 
+// A known issue: the merge of a directory from several shards records no departure in its parent.
+TEST_P(CooldownTest, KnownIssueMergeOfSeveralFragmentsEndsTheirCooldown) {
+  for (int index = 0; index < 8; ++index) {
+    const std::string path = fmt::format("/data/{}", index);
+    ASSERT_TRUE(Split(path, 3).ok());
+    pb::ControlRequest request;
+    request.mutable_merge()->set_path(path);
+    ASSERT_TRUE(SendCommand(request));
+  }
+  SetBalancer(true);
+  simulator_.RunFor(90s);
+  const uint64_t returned_count = CountEntries(3) + CountEntries(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(returned_count, 100), "returned_count");
+}
+
 TEST_P(CooldownTest, PiecesOfAManualSplitDoNotReturnToTheShardThatTheirParentLeft) {
   for (int index = 0; index < 8; ++index) {
     ASSERT_TRUE(Split(fmt::format("/data/{}", index), 1).ok());
