@@ -14,3 +14,8 @@ quota change that times out now has an event that says so. `CooldownTest.Migrati
 **A new nested partition was missed,** as a developer, a model, found by reading. The command listed the partitions in one node's route table, which
 may lag. It now asks the destination, with a linearizable read, for the boundaries of each directory that it has moved. That costs one request for each.
 `LaggingNodeTest.MigrationMovesANewNestedPartition` runs that code through a node that lacks the route.
+
+**A renamed nested partition was missed,** as a developer, a model, found by reading. The command skipped a path that had gone, and its listings of several
+directories were not atomic. It now ends with one listing, by the destination, of all boundaries in the subtree that have a fragment elsewhere, and follows those by
+directory id. It fails if its own directory has gone. Repeating until that listing is empty was rejected: it would never end while clients rename
+directories into the subtree. So only the first two listings add ids. `NestedMigrationTest` shows it. It costs at least one more request.

@@ -6,9 +6,11 @@
 
 **Cause.** The client's quota calls ignored `allow_long_paths`. A migration names each nested partition by its path.
 
-**Fix.** The quota calls honour that setting, and `restore` uses it. `admin migrate` moves all other partitions, and then names the long path.
+**Fix.** The quota calls honour that setting, and `restore` uses it. For a long path, a migration asks one shard after the other for its fragments.
 
-**Open.** It does not move that partition. An attempt let the node accept the path, and the command then waited for its whole timeout: the cluster map
-omits long routes, so the node never finds the owner.
+**A failed attempt** only let the node accept the path, and the command then waited for its whole timeout: the cluster map omits long routes, so the node never
+found the owner.
 
-**Tests.** `test_long_paths.py`, with one expected failure.
+**Tests.** `test_long_paths.py` and `NestedMigrationTest.MovesFragmentsWithALongPathWhileAnotherShardIsSilent`.
+
+**Cost.** Each search for such a fragment takes up to one request for each shard, and 2 s for each that does not answer.

@@ -23,6 +23,7 @@ constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 constexpr Duration kRoutePollInterval = 2ms;
 constexpr Duration kMaxRouteWait = 2s;
+constexpr Duration kSearchTimeout = 2s;  // For each shard, so that a failed one hides no other.
 
 }  // namespace
 
@@ -68,6 +69,7 @@ class PartitionExecutor::Change {
   void DiscoverFragments() {
     const uint64_t gap = FindFirstGap();
     if (gap > kMaxNameHash) return StartMigrationRound();
+    if (!IsRouted()) return SearchShards(kFirstShard, /*has_silent_shard=*/false);
     const Result<ShardId> shard = executor_.FindOwner({path_, static_cast<NameHash>(gap)});
     if (!shard.ok()) return Fail(shard.status());
 
@@ -85,6 +87,31 @@ class PartitionExecutor::Change {
         Fail(Status(ErrorCode::kUnavailable, "the route table is behind the shards"));
       });
     });
+  }
+
+  // The cluster map omits the routes of longer paths.
+  bool IsRouted() const { return path_.size() <= kMaxPathBytes; }
+
+  // Asks `shard` and then each later one for the fragment at the first gap.
+  void SearchShards(ShardId shard, bool has_silent_shard) {
+    if (shard > executor_.map_.GetShardCount() || loop_.Now() >= deadline_) {
+      const bool may_exist = has_silent_shard || !fragments_.empty() || loop_.Now() >= deadline_;
+      return Fail(Status(may_exist ? ErrorCode::kUnavailable : ErrorCode::kNotFound,
+                         "no shard that answers has its partition"));
+    }
+    pb::ShardAdminRequest request;
+    request.mutable_describe()->set_path(path_);
+    auto on_reply = [this, shard, has_silent_shard](const Result<pb::ShardAdminReply>& reply) {
+      if (!reply.ok() || reply->error() != 0) return SearchShards(shard + 1, true);
+      const auto covers_gap = [gap = FindFirstGap()](const pb::Route& route) {
+        return GetRange(route).Contains(static_cast<NameHash>(gap));
+      };
+      if (absl::c_none_of(reply->routes(), covers_gap))
+        return SearchShards(shard + 1, has_silent_shard);
+      ListFragments(shard, [this] { DiscoverFragments(); });
+    };
+    executor_.CallShard(shard, request, std::min(kSearchTimeout, deadline_ - loop_.Now()),
+                        guard_.Wrap(std::move(on_reply)));
   }
 
   // Replaces the known fragments of `shard` with those that it has now.
@@ -186,7 +213,7 @@ class PartitionExecutor::Change {
 
   // The change is done. Waiting for its routes lets the caller's next request see it.
   void WaitForRoutes(TimePoint limit) {
-    if (loop_.Now() + 2 * kRoutePollInterval < limit && !IsRouteTableCurrent()) {
+    if (IsRouted() && loop_.Now() + 2 * kRoutePollInterval < limit && !IsRouteTableCurrent()) {
       return timer_.Start(kRoutePollInterval, [this, limit] { WaitForRoutes(limit); });
     }
     for (const auto& [first_hash, route] : fragments_) *result_.add_routes() = route;

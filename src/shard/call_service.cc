@@ -47,11 +47,31 @@ Coordinator::AdminCallback ToAdminCallback(ShardReplyCallback respond) {
   };
 }
 
+void AddRemoteBoundaries(const Namespace& name_space, const Partition& partition,
+                         std::string_view root_path, BoundaryList& remote_boundaries) {
+  for (const auto& [relative_path, boundary] : partition.boundaries) {
+    uint64_t local_hash_count = 0;
+    for (const Partition* fragment :
+         name_space.partitions().FindFragments(boundary.directory_id, HashRange())) {
+      local_hash_count += uint64_t{fragment->range.last} - fragment->range.first + 1;
+    }
+    if (local_hash_count > kMaxNameHash) continue;
+    const std::string path = JoinPath(partition.prefix, relative_path);
+    pb::Boundary& remote = *remote_boundaries.Add();
+    remote.set_relative_path(std::string(GetRelativePath(path, root_path)));
+    remote.set_directory_id(boundary.directory_id);
+  }
+}
+
 pb::ShardReply AnswerDescribe(const Namespace& name_space, const pb::DescribeRequest& request) {
   const std::string& path = request.path();
   pb::ShardReply reply;
   RouteList& routes = *reply.mutable_admin()->mutable_routes();
   for (const Partition* partition : name_space.partitions().FindBelow(path)) {
+    if (request.lists_remote_boundaries()) {
+      AddRemoteBoundaries(name_space, *partition, path,
+                          *reply.mutable_admin()->mutable_remote_boundaries());
+    }
     if (partition->prefix != path) continue;
     if (request.requires_no_export() && partition->outgoing.transaction != 0) {
       return MakeAdminError(ErrorCode::kUnavailable, "a migration of it is still running");

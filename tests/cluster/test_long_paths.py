@@ -70,21 +70,16 @@ def test_restore_sets_a_quota_with_a_long_path(cluster_with_long_quota_path, cre
         assert client.get_quota(f"/inner{CHAIN}") is not None
 
 
-def test_migration_goes_on_after_a_partition_with_a_long_path(cluster_with_long_quota_path):
+def test_migration_moves_a_nested_partition_with_a_long_path(cluster_with_long_quota_path):
     cluster = cluster_with_long_quota_path
     for path in ("/a", "/z"):
         cluster.run("mkdir", path)
         cluster.run("admin", "migrate", path, "--to", 2)
-    result = cluster.run("admin", "migrate", "/", "--to", 3, expected_status=1)
-    assert "except those with long paths" in result.stderr
-    for path in ("/a", "/z"):
-        assert cluster.run_json("route", f"{path}/file")["shard"] == 3
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the cluster map has no route to a partition with a long path")
-def test_migration_moves_a_nested_partition_with_a_long_path(cluster_with_long_quota_path):
-    cluster = cluster_with_long_quota_path
     cluster.run("admin", "migrate", "/", "--to", 3)
     wait_until(lambda: [shard["id"] for shard in cluster.get_status()["shards"]
                         if shard["partition_count"]] == [3], "all partitions on shard 3")
+    cluster.run("admin", "check")
+    assert cluster.run_json("du", "/")["file_count"] == 1
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        client.rename(f"/outer{CHAIN}/inner", "/inner")
+        assert client.lookup(f"/inner{CHAIN}/file") and client.get_quota(f"/inner{CHAIN}")

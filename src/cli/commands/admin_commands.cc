@@ -94,7 +94,8 @@ Status ChangePartitions(Session& session, const AdminArguments& arguments,
       return session.SendRequest(nested_request, kPartitionChangeTimeout);
     };
     RIDGEWAY_ASSIGN_OR_RETURN(nested_pause_ms,
-                              MigrateNestedPartitions(send_request, path, arguments.shard));
+                              MigrateNestedPartitions(send_request, path, arguments.shard,
+                                                      session.GetTimeout(kPartitionChangeTimeout)));
     pause_ms = std::max(pause_ms, nested_pause_ms);
   }
   const std::string shards = FormatShards(reply.partition_change().routes());

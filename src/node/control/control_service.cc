@@ -43,6 +43,8 @@ Duration GetTimeout(const Request& request) {
 
 // Returns the canonical path of a migration, a split or a merge. Fails for any other request.
 Result<std::string> GetChangedPath(const pb::ControlRequest& request) {
+  // A rename can take the path of a nested partition above kMaxPathBytes.
+  if (IsCanonicalPath(request.migrate().path())) return request.migrate().path();
   return NormalizePath(request.has_migrate() ? request.migrate().path()
                        : request.has_split() ? request.split().path()
                                              : request.merge().path());

@@ -66,8 +66,9 @@ TEST_F(LaggingNodeTest, MigrationMovesANewNestedPartition) {
                 .value()
                 .prefix(),
             "/data");
-  ASSERT_EQ(MigrateNestedPartitions(send_request, "/data", remote_shards[1]).status().message(),
-            "");
+  ASSERT_EQ(
+      MigrateNestedPartitions(send_request, "/data", remote_shards[1], 10min).status().message(),
+      "");
   test_.UnblockCalls();
   test_.simulator().RunFor(5s);
   const pb::Route route = send_request(request)->locate().owner();
