@@ -6,9 +6,12 @@
 
 **Cause.** The commit left every open file of a running thread to its own `close`, which `gzip` never calls.
 
-**Fix.** A closed encoder completes the file, whichever thread opened it. A trailer takes several writes, so the commit first checks that no
-thread is still inside the encoder's `close`.
+**Fix.** If the reference count shows that only the transaction holds the file, nobody can close it. It then counts as a file of a finished
+thread: a closed encoder completes it, and otherwise the commit raises `EBUSY`.
 
-**Test.** `test_transaction_commits_the_compressed_file_of_a_running_thread`, and the test after it.
+**A wrong first version** completed every file after its encoder's `close`. A tester of the fix, a model, showed that it published the first of
+several gzip members while their thread was still writing.
 
-**Cost.** If a transaction ends between two gzip members of another thread, it stores the first, and the next `write` raises.
+**Test.** `test_transaction_commits_the_compressed_file_of_a_running_thread`, and the three tests after it.
+
+**Cost.** A file that a running thread drops without `close` now fails the transaction, instead of only causing a warning.

@@ -164,28 +164,16 @@ def is_called_by_zip_member_close() -> bool:
                for frame in _list_callers_in("zipfile"))
 
 
-def _is_encoder_close(frame: FrameType, file: object) -> bool:
-    variables = frame.f_locals
-    attributes = getattr(variables.get("self"), "__dict__", {})
-    return (not attributes.get("_finalizing")  # Set by the finalizer of io.IOBase.
-            and any(value is file for value in (*variables.values(), *attributes.values())))
-
-
 def is_called_by_encoder_close(file: object) -> bool:
     """True if the program, and no finalizer, closes an encoder that writes directly to `file`."""
     frames = {frame.f_code.co_name: frame
               for frame in reversed(_list_callers_in(*_ENCODER_PACKAGES))}
     if "close" not in frames or "__del__" in frames:
         return False
-    return _is_encoder_close(frames["close"], file)
-
-
-def is_encoder_closing(file: object) -> bool:
-    """True while any thread is closing an encoder of `file`, whose trailer takes several writes."""
-    return any(frame.f_code.co_name == "close" and _get_package(frame) in _ENCODER_PACKAGES
-               and _is_encoder_close(frame, file)
-               for innermost_frame in sys._current_frames().values()
-               for frame, _ in traceback.walk_stack(innermost_frame))
+    variables = frames["close"].f_locals
+    attributes = getattr(variables.get("self"), "__dict__", {})
+    return (not attributes.get("_finalizing")  # Set by the finalizer of io.IOBase.
+            and any(value is file for value in (*variables.values(), *attributes.values())))
 
 
 def list_call_sites() -> list[tuple[int, int]]:

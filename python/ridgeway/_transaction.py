@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import errno
+import sys
 import threading
 import weakref
 from collections.abc import Callable, Sequence
@@ -66,11 +67,16 @@ class PendingFiles:
             self.files.pop()[0].end_transaction(commits=False)
 
     def prepare_commit(self, transaction_owner: _Owner) -> None:
-        """Discards all files and raises if one is open, unless another running owner opened it."""
+        """Discards all files and raises if one is open, unless another owner can still close it."""
         owners = (transaction_owner, _get_current_owner())
+        # A file that the program has dropped has a local variable, `files` and `_files_by_path`.
+        local_object = object()
+        internal_reference_count = sys.getrefcount(local_object) + 2
         try:
             for file, owner in list(self.files):
-                file.prepare_commit(may_stay_open=owner not in owners and owner.is_running())
+                if (owner in owners or not owner.is_running()
+                        or sys.getrefcount(file) == internal_reference_count):
+                    file.prepare_commit()
         except BaseException:
             self.complete(commits=False)
             raise

@@ -24,8 +24,8 @@ from ridgeway._call_stack import (find_wrapper_exception, is_below_finalizer,
                                   is_called_by_encoder_close, is_called_by_finalizer,
                                   is_called_by_open_file_block, is_called_by_wrapper,
                                   is_called_by_zip_file_system, is_called_by_zip_member_close,
-                                  is_encoder_closing, list_block_exceptions, list_call_sites,
-                                  list_fsspec_callers, list_wrapper_exits)
+                                  list_block_exceptions, list_call_sites, list_fsspec_callers,
+                                  list_wrapper_exits)
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._finalizers import call_after_other_finalizers
@@ -231,15 +231,14 @@ class FileWriter(io.BufferedIOBase):
         else:
             self._finish()
 
-    def prepare_commit(self, may_stay_open: bool) -> None:
+    def prepare_commit(self) -> None:
         """Raises if the file is open outside a `with` block: a wrapper may still buffer data."""
         with self._get_lock():
             if self.closed or self._is_in_block:
                 return
-            if self._ends_with_trailer and not is_encoder_closing(self):
-                self._close_object()
-            elif not may_stay_open:
+            if not self._ends_with_trailer:
                 raise create_open_file_error(self.path)
+            self._close_object()
 
     def end_transaction(self, commits: bool) -> None:
         """With `commits`, a file that is still in use is stored at its own `close`."""

@@ -251,6 +251,27 @@ def test_transaction_commits_the_compressed_file_of_a_running_thread(file_system
     assert gzip.decompress(file_system.cat(path)) == b"new"
 
 
+def test_transaction_leaves_a_file_open_between_gzip_members_of_another_thread(file_system, path):
+    def write_member():
+        with gzip.open(file, "wb") as compressor:
+            compressor.write(b"row")
+
+    with ThreadPoolExecutor(1) as pool, file_system.transaction:
+        file = pool.submit(file_system.open, path, "wb").result()
+        pool.submit(write_member).result()
+    assert file_system.cat(path) == b"old"
+    write_member()
+    file.close()
+    assert gzip.decompress(file_system.cat(path)) == b"rowrow"
+
+
+def test_transaction_reports_a_file_that_a_running_thread_has_dropped(file_system, path):
+    with pytest.raises(OSError, match="still open"):
+        with ThreadPoolExecutor(1) as pool, file_system.transaction:
+            pool.submit(lambda: file_system.open(path, "wb").write(b"new")).result()
+    assert file_system.cat(path) == b"old"
+
+
 def test_transaction_publishes_no_partial_trailer_of_another_thread(file_system, path):
     barrier = threading.Barrier(2, timeout=120)
     write_field = gzip.write32u
