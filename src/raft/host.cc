@@ -258,6 +258,7 @@ void HostImpl::Tick() {
     slow_disk_expiry_ = tick_time_ + 4 * options.disk_stall_timeout;
   }
   is_disk_slow = tick_time_ < slow_disk_expiry_;
+  if (remaining_contact_tick_count > 0) --remaining_contact_tick_count;
   const std::vector<GroupId> pinning_groups = log->GetPinningGroups();
   for (auto& [id, replica] : directory_.GetReplicas()) {
     replica.Tick(std::ranges::binary_search(pinning_groups, id));

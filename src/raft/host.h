@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/memory_budget.h"
+#include "raft/core/group_metadata.h"
 #include "raft/group.h"
 #include "raft/group_status.h"
 #include "raft/incarnation.h"
@@ -46,6 +47,9 @@ class Host {
 
     // The result of Group::GetLeader or Group::GetMembership has changed.
     virtual void OnGroupChanged(GroupId id) = 0;
+
+    // See Environment::GetObservedPosition. Must not call the host or a group.
+    virtual KnownPosition GetObservedPosition(GroupId /*id*/) const { return {}; }
 
     // A write or a sync failed, or another process has superseded this one. The process must exit
     // without serving anything further.

@@ -37,7 +37,7 @@ enum class MessageType : uint8_t {
   kRecoveryQuery = 9,
   // Echoes `nonce`. `position` and the nodes in `payload` are the sender's newest KnownPosition.
   // Between hosts, the payload of a kDiskEvidence precedes the nodes, with a length prefix.
-  // The sender's term boundaries follow them.
+  // The sender's term boundaries follow them. With kRecovering, its disk may be old too.
   kRecoveryReply = 10,
   kMembershipQuery = 11,
   kRemoval = 12,  // `payload` is a committed MembershipRecord without the receiver.

@@ -7,10 +7,6 @@
 namespace ridgeway::raft {
 namespace {
 
-// An old disk may name its node as the only voter of a group that has grown since. The replica
-// listens for this many election timeouts, in which any newer member would contact it.
-constexpr int kSoleVoterTimeoutCount = 4;
-
 constexpr Duration kWallTimePerTerm = 100ms;
 constexpr uint64_t kMaxRandomTermCount = 1 << 16;
 
@@ -41,12 +37,11 @@ void Recovery::Advance() {
   const bool is_complete = !peers.empty() && std::ranges::all_of(peers, [&](NodeId peer) {
     return peer == state_.self || ContainsNode(responders_, peer);
   });
-  if (IsTrusted()) {
+  if (state_.IsDiskTrusted()) {
     if (is_complete || (!responders_.empty() && now >= first_reply_time_ + timeout / 2)) {
       return TrustDisk(peers);
     }
-  } else if (is_complete &&
-             (!responders_.empty() || now >= start_time_ + kSoleVoterTimeoutCount * timeout)) {
+  } else if (is_complete && !(MayHaveObsoleteVoters() && state_.conditions.awaits_contact)) {
     RIDGEWAY_COVER("raft.recovered_from_all_voters");
     return Finish(std::max(max_term_, state_.term), newest_report_);
   }
@@ -57,6 +52,8 @@ void Recovery::HandleRecoveryReply(NodeId sender, const Message& reply) {
   ByteReader reader(reply.payload);
   std::vector<NodeId> voters = ReadNodes(reader);
   if (!reader.ok()) return;
+  const std::vector<NodeId> previous_peers = ListRequiredPeers();
+  has_untrusted_responder_ |= reply.HasFlag(kRecovering);
   if (responders_.empty()) first_reply_time_ = state_.environment.Now();
   InsertNode(responders_, sender);
   max_term_ = std::max(max_term_, reply.term);
@@ -65,7 +62,6 @@ void Recovery::HandleRecoveryReply(NodeId sender, const Message& reply) {
       state_.ConflictsWithAny(ReadTermBoundaries(reader))) {
     return;
   }
-  const std::vector<NodeId> previous_peers = ListRequiredPeers();
   newest_report_.Merge({reply.position, std::move(voters)});
   if (ListRequiredPeers() != previous_peers) next_query_time_ = {};
 }
@@ -84,14 +80,26 @@ void Recovery::HandleLeaderConfirmation(NodeId leader, const Message& reply) {
   Finish(reply.term + 1, {reply.position, std::move(voters)});
 }
 
-bool Recovery::IsTrusted() const {
-  return state_.metadata.trusted_epoch == state_.environment.GetDiskEpoch();
-}
-
 // The local membership may be as old as the disk, so the most up-to-date log decides.
-std::vector<NodeId> Recovery::ListRequiredPeers() const {
+KnownPosition Recovery::GetNewestPosition() const {
   KnownPosition newest = state_.GetNewestKnownPosition();
   newest.Merge(newest_report_);
+  return newest;
+}
+
+// If the other voters' disks are intact, one of them knows of the next membership.
+bool Recovery::MayHaveObsoleteVoters() const {
+  return !state_.IsDiskTrusted() &&
+         (has_untrusted_responder_ || GetNewestPosition().voters == std::vector{state_.self});
+}
+
+std::vector<NodeId> Recovery::ListRequiredPeers() const {
+  KnownPosition newest = GetNewestPosition();
+  if (!MayHaveObsoleteVoters()) return newest.voters;
+  const KnownPosition observed = state_.environment.GetObservedPosition();
+  if (observed.position > newest.position) {
+    for (const NodeId voter : observed.voters) InsertNode(newest.voters, voter);
+  }
   return newest.voters;
 }
 
@@ -101,14 +109,14 @@ void Recovery::SendQueries() {
   std::vector<NodeId> peers = ListRequiredPeers();
   if (state_.last_contact != kNoNode) InsertNode(peers, state_.last_contact);
   Message query{.type = MessageType::kRecoveryQuery,
-                .flags = GetFlagIf(!IsTrusted(), kRecovering),
+                .flags = GetFlagIf(!state_.IsDiskTrusted(), kRecovering),
                 .nonce = nonce_};
   query.SetCommittedPosition(state_.GetCommittedPosition());
   for (const NodeId peer : peers) {
     if (peer != state_.self && !ContainsNode(responders_, peer)) state_.Send(peer, query);
   }
   // The leader's confirmation costs a term of abstention, so the other voters get time to reply.
-  if (!IsTrusted() && state_.leader != kNoNode &&
+  if (!state_.IsDiskTrusted() && state_.leader != kNoNode &&
       now >= start_time_ + state_.options.election_timeout / 2) {
     state_.Send(state_.leader,
                 {.type = MessageType::kReadRequest, .flags = kRecovering, .nonce = nonce_});

@@ -12,7 +12,8 @@ namespace ridgeway::raft {
 // 1. Its disk epoch is unchanged, and no peer that it reaches (at least one) saw a later state.
 //    It is then taken to have forgotten nothing; see Divergence for the case that it has.
 // 2. Every other voter has reported its term and its last position. Their maxima bound what this
-//    replica may have voted for and acknowledged.
+//    replica may have voted for and acknowledged. If their disks may be old too, the group may have
+//    other voters by now, so the replica also waits for a newer cluster map, and for its voters.
 // 3. A quorum without this replica has confirmed a leader, whose term and log give the same bounds.
 //
 // The bounds become GroupMetadata::abstention_term and vote_floor.
@@ -31,7 +32,8 @@ class Recovery {
   void HandleLeaderConfirmation(NodeId leader, const Message& reply);
 
  private:
-  bool IsTrusted() const;
+  KnownPosition GetNewestPosition() const;
+  bool MayHaveObsoleteVoters() const;
   std::vector<NodeId> ListRequiredPeers() const;
   void SendQueries();
   void TrustDisk(const std::vector<NodeId>& peers);
@@ -43,6 +45,7 @@ class Recovery {
   TimePoint next_query_time_;
   TimePoint first_reply_time_;
   std::vector<NodeId> responders_;
+  bool has_untrusted_responder_ = false;
   uint64_t max_term_ = 0;
   KnownPosition newest_report_;
 };

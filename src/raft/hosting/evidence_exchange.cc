@@ -78,6 +78,7 @@ void EvidenceExchange::RecoverReplicas(NodeId witness) {
   RIDGEWAY_COVER("raft.rollback_detected");
   // If the forgotten boot still runs, its peers stop this process in the meantime.
   superseding_time_ = host_.loop.Now() + host_.options.election_timeout;
+  host_.remaining_contact_tick_count = HostContext::kContactTickCount;
   spdlog::warn("event=old_disk_detected node={} witness={} action=[recovering every replica]",
                host_.node, witness);
   for (auto& [id, replica] : directory_.GetReplicas()) replica.UpdateConsensus().RestartRecovery();

@@ -220,6 +220,7 @@ void HostedReplica::UpdateConditions() {
       GetHost().avoids_leadership || GetHost().loop.Now() < avoids_leadership_until_;
   conditions.declines_transfers = conditions.avoids_leadership || conditions.is_disk_full;
   conditions.is_disk_slow = GetHost().is_disk_slow;
+  conditions.awaits_contact = GetHost().remaining_contact_tick_count > 0;
   conditions.suspicion_time = GetHost().suspicion_time;
   conditions.round_trip = GetHost().round_trip;
 }
