@@ -10,7 +10,7 @@
 thread: a closed encoder completes it, and otherwise the commit raises `EBUSY`.
 
 **A wrong first version** completed every file after its encoder's `close`. A tester of the fix, a model, showed that it published the first of
-several gzip members while their thread was still writing.
+several gzip members while their thread was still writing. It also walked the frames of other running threads, which returned freed objects.
 
 **Test.** `test_transaction_commits_the_compressed_file_of_a_running_thread`, and the three tests after it.
 
