@@ -18,3 +18,10 @@ A single batch behaves as before. On real nodes, the 100 threads took 5.2 s with
 
 **Cost.** Concurrent batches need a few more round trips, and one more timeout to fail on a shard that is down. If every write takes over 250 ms, write batches are together
 only as fast as one. A shard that needs over 500 ms for 2,048 writes is still overloaded: at 2,200 a second, 5% of the items expired, and 66% before.
+
+**Open.** Even a single batch loses items to timeouts on such a shard: 3% at 2,200 writes a second, and two thirds if each disk operation takes 300 ms
+(`KnownIssueItemsOfOneBatchExpireOnASlowShard`). A window that could shrink to an eighth of its share was tried. It left 0.2% and two thirds, and made a batch
+four times slower on disks of 100 ms.
+
+Another attempt paused a batch while one of its items was over 1 s old. That ended the failures of one or two clients on a saturated shard, but not on slow disks, and eight clients
+had 2,243 in place of 58. A smaller window in addition did not end them either, so neither change was kept.

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
 
@@ -90,6 +91,21 @@ TEST_F(ConcurrentBatchesTest, SmallWindowsDelayTheFailureOfBatchesByOneTimeoutAt
   EXPECT_LT(RunBatches("/b", 20, 1000) / 1ms, (2 * kTimeout + 100ms) / 1ms);
   EXPECT_EQ(failed_count_, 20'000);
   test_.UnblockCalls();
+}
+
+TEST_F(ConcurrentBatchesTest, KnownIssueItemsOfOneBatchExpireOnASlowShard) {
+  const auto set_disk_latency = [this](Duration latency) {
+    for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+      DiskConditions& disk = test_.cluster().GetMachine(index).GetDisk().GetConditions();
+      disk.min_latency = disk.max_latency = latency;
+    }
+  };
+  set_disk_latency(300ms);
+  RunBatches("/a", 1, 100);
+  ASSERT_EQ(failed_count_, 0);
+  RunBatches("/a", 1, 6000);
+  set_disk_latency(1ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count_, 0), "failed_count_");
 }
 
 }  // namespace
