@@ -43,7 +43,13 @@ void Recovery::Advance() {
     }
   } else if (is_complete && !(MayHaveObsoleteVoters() && state_.conditions.awaits_contact)) {
     RIDGEWAY_COVER("raft.recovered_from_all_voters");
-    return Finish(std::max(max_term_, state_.term), newest_report_);
+    max_term_ = std::max(max_term_, state_.term);
+    // All responders may have forgotten the same terms; see TrustDisk.
+    if (MayHaveObsoleteVoters() && state_.leader == kNoNode &&
+        ContainsNode(GetNewestPosition().voters, state_.self)) {
+      max_term_ = ChooseLastSkippedTerm(max_term_, state_.environment);
+    }
+    return Finish(max_term_, newest_report_);
   }
   if (now >= next_query_time_) SendQueries();
 }

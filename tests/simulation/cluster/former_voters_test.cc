@@ -92,6 +92,26 @@ TEST_P(FormerVotersTest, CopyOfTheOnlyVoterRejoins) {
   ExpectRestoredNodesToRejoin();
 }
 
+// Different entries of one term would pass for equal once the copies meet the current voters.
+TEST_P(FormerVotersTest, CopiesThatResumeSkipTheForgottenTerms) {
+  StartCluster({.node_count = 1 + GetParam() % 2 * 2});
+  for (size_t index = 0; index < cluster_->GetNodeCount(); ++index) {
+    backups_.push_back(cluster_->GetMachine(index).GetDisk().CopyImage());
+  }
+  const auto get_term = [this] {
+    ClusterMember* leader = cluster_->FindMember(GetLeaderIndex(kFirstShard));
+    return leader->replicas().host().FindGroup(kFirstShard)->GetTerm();
+  };
+  for (size_t index = 0; index < backups_.size(); ++index) cluster_->GetMachine(index).Kill();
+  for (size_t index = 0; index < backups_.size(); ++index) cluster_->StartNode(index);
+  ASSERT_EQ(Create("/forgotten"), ErrorCode::kOk);
+  const uint64_t forgotten_term = get_term();
+  for (size_t index = 0; index < backups_.size(); ++index) cluster_->GetMachine(index).LosePower();
+  StartFromBackups();
+  ASSERT_EQ(Create("/other"), ErrorCode::kOk);
+  EXPECT_GT(get_term(), forgotten_term);
+}
+
 // The copies get the same messages as a whole cluster that has moved to new disks.
 TEST_P(FormerVotersTest, KnownIssueCopiesResumeDuringAPartition) {
   GrowCluster(3, 3);
