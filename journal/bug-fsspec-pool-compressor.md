@@ -12,6 +12,10 @@ thread: a closed encoder completes it, and otherwise the commit raises `EBUSY`.
 **A wrong first version** completed every file after its encoder's `close`. A tester of the fix, a model, showed that it published the first of
 several gzip members while their thread was still writing. It also walked the frames of other running threads, which returned freed objects.
 
-**Test.** `test_transaction_commits_the_compressed_file_of_a_running_thread`, and the three tests after it.
+**Bugs of the second version,** from the same tester. A closed `TarFile` is cyclic garbage that still references its file, so the commit now runs the
+collector first. A dropped file that a retry had replaced failed the transaction, and is now ignored.
 
-**Cost.** A file that a running thread drops without `close` now fails the transaction, instead of only causing a warning.
+**Test.** `test_transaction_commits_the_compressed_file_of_a_running_thread`, and the five tests after it.
+
+**Cost.** A file that a running thread drops without `close` now fails the transaction, instead of only causing a warning. A commit with
+another thread's unclosed encoder file takes one full collection.

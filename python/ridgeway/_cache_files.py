@@ -187,10 +187,23 @@ def download_cached_copy(download_file: Callable[[str], None], local_path: str) 
         download_file(temporary_path)
         os.replace(temporary_path, local_path)
     except BaseException:
-        for path in (temporary_path, local_path):
-            with contextlib.suppress(OSError):
-                os.remove(path)
+        with contextlib.suppress(OSError):
+            os.remove(temporary_path)
         raise
+
+
+def _adapt_local_details(make_local_details: Callable[..., str]) -> Callable[..., str]:
+    def record_download(cache: AbstractFileSystem, path: str) -> str:
+        """filecache records the new version before the download, which validates the old copy."""
+        is_stale = (os.path.exists(CacheEntry(cache, path).get_local_path())
+                    and not cache._check_file(path))
+        local_path = make_local_details(cache, path)
+        if is_stale:
+            with contextlib.suppress(OSError):
+                os.remove(local_path)
+        return local_path
+
+    return delegate_method(make_local_details, record_download)
 
 
 def _guard_decompression(open_method: Callable[..., Any]) -> Callable[..., Any]:
@@ -222,6 +235,8 @@ def adapt_cache_files() -> None:
         cache_type._open = _guard_decompression(cache_type._open)
     for cache_type in (CachingFileSystem, WholeFileCacheFileSystem, SimpleCacheFileSystem):
         cache_type._open = _delegate_writes(cache_type._open, _open_cache_writer)
+    WholeFileCacheFileSystem._make_local_details = _adapt_local_details(
+        WholeFileCacheFileSystem._make_local_details)
     WholeFileCacheFileSystem.open_many = _adapt_open_many(WholeFileCacheFileSystem.open_many)
     WholeFileCacheFileSystem.commit_many = delegate_method(WholeFileCacheFileSystem.commit_many,
                                                            _close_files)

@@ -7,6 +7,7 @@ import errno
 import io
 import os
 import secrets
+import tempfile
 from collections.abc import Callable
 from typing import Any, NamedTuple, NoReturn
 
@@ -44,7 +45,8 @@ class CacheWriter(FileWriter):
         self.keeps_cached_copy = HAS_WRITE_CACHE and not cache.compression
         # Libraries take the names of archive members from `name`, so it keeps its last component.
         cache_directory, file_name = os.path.split(cache_entries[0].get_local_path())
-        self.name = os.path.abspath(f"{cache_directory}/staging-{secrets.token_hex(8)}/{file_name}")
+        directory = cache_directory if HAS_WRITE_CACHE else tempfile.gettempdir()  # As in fsspec.
+        self.name = os.path.abspath(f"{directory}/staging-{secrets.token_hex(8)}/{file_name}")
         self._predecessor: CacheWriter | None = None
         with self._discard_on_error():
             cache._mkcache()  # With the cache's permissions.

@@ -95,7 +95,7 @@ class StagedObject(NewObject):
     def __init__(self, store: ObjectStore, staging_path: str, mode: str) -> None:
         super().__init__(store)
         self._staging_path = staging_path
-        os.makedirs(os.path.dirname(staging_path))
+        os.makedirs(os.path.dirname(staging_path), mode=0o700)
         self.file: Any = open(staging_path, mode)
         # Neither the cycle collector nor a forked child may flush or close the file.
         _open_object_writers[id(self.file)] = self.file

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import errno
+import gc
 import sys
 import threading
 import weakref
@@ -60,6 +61,10 @@ class PendingFiles:
     def has_path(self, path: str) -> bool:
         return any(file.is_pending() for file in self.list_files(path))
 
+    def _is_superseded(self, file: FileWriter) -> bool:
+        last_file = self.list_files(file.path)[-1]
+        return last_file is not file and last_file.is_pending()
+
     def end_nested_transaction(self, first_file_index: int, commits: bool) -> None:
         self.nested_starts = [(block_count, index) for block_count, index in self.nested_starts
                               if block_count <= len(self.first_file_indexes)]
@@ -73,9 +78,13 @@ class PendingFiles:
         local_object = object()
         internal_reference_count = sys.getrefcount(local_object) + 2
         try:
+            if any(owner not in owners and file.is_open_after_trailer()
+                   for file, owner in list(self.files)):
+                gc.collect()  # A closed TarFile is in a reference cycle that holds its file.
             for file, owner in list(self.files):
                 if (owner in owners or not owner.is_running()
-                        or sys.getrefcount(file) == internal_reference_count):
+                        or (sys.getrefcount(file) == internal_reference_count
+                            and not self._is_superseded(file))):
                     file.prepare_commit()
         except BaseException:
             self.complete(commits=False)

@@ -231,6 +231,9 @@ class FileWriter(io.BufferedIOBase):
         else:
             self._finish()
 
+    def is_open_after_trailer(self) -> bool:
+        return self._ends_with_trailer and not self.closed and not self._is_in_block
+
     def prepare_commit(self) -> None:
         """Raises if the file is open outside a `with` block: a wrapper may still buffer data."""
         with self._get_lock():

@@ -104,7 +104,8 @@ def run_step(cache, path, model, step, open_file, is_text, text):
     *itertools.product(["simplecache", "filecache"], OPENERS),
     ("blockcache", "open"), ("dir::simplecache", "open"), ("filecache::dir::simplecache", "open")])
 def test_stored_contents_equal_the_model(file_system, directory, tmp_path, chain, opener,
-                                         transaction, wrapper):
+                                         transaction, wrapper, monkeypatch):
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "cache"))
     cache = create_chain(chain, file_system, tmp_path / "cache")
     compression, encode = ("gzip", gzip.compress) if wrapper == "gzip" else (None, bytes)
     for sequence in SEQUENCES:

@@ -290,6 +290,40 @@ def test_reader_does_not_see_a_download_in_progress(file_system, cache, path):
     assert concurrent_results == [b"old"]
 
 
+def test_download_does_not_hide_a_concurrent_write(file_system, cache, path):
+    read_range = file_system.object_store.read_range
+
+    def read_and_overwrite(*arguments):
+        if (data := read_range(*arguments)) == b"old":
+            write_contents(cache, path, b"new")
+        return data
+
+    with mock.patch.object(file_system.object_store, "read_range", read_and_overwrite):
+        cache.cat(path)
+    assert cache.cat(path) == b"new"
+
+
+def test_failed_cat_validates_no_old_copy(file_system, path):
+    cache = create_cache("filecache", file_system, check_files=True)
+    paths = [path, f"{path}-second"]
+    file_system.pipe(paths[1], b"old")
+    cache.cat(paths)
+    file_system.pipe(dict.fromkeys(paths, b"new"))
+    with mock.patch.object(file_system.object_store, "read_range", side_effect=TimeoutError):
+        with pytest.raises(TimeoutError):
+            cache.cat(paths)
+    assert cache.cat(paths) == dict.fromkeys(paths, b"new")
+
+
+@pytest.mark.skipif(hasattr(cached, "WriteCachedTransaction"),
+                    reason="this fsspec keeps open files in the cache's directory")
+def test_clear_cache_keeps_an_open_writer(file_system, cache, path):
+    with cache.open(path, "wb") as file:
+        file.write(b"new")
+        cache.clear_cache()
+    assert file_system.cat(path) == b"new"
+
+
 def test_get_of_a_cache_writes_through_a_symbolic_link(cache, path, tmp_path):
     (tmp_path / "link").symlink_to(tmp_path / "target")
     cache.get(path, str(tmp_path / "link"))

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import gc
 import gzip
 import io
 import os
 import pickle
 import subprocess
 import sys
+import tarfile
 import threading
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -270,6 +272,25 @@ def test_transaction_reports_a_file_that_a_running_thread_has_dropped(file_syste
         with ThreadPoolExecutor(1) as pool, file_system.transaction:
             pool.submit(lambda: file_system.open(path, "wb").write(b"new")).result()
     assert file_system.cat(path) == b"old"
+
+
+def test_transaction_commits_the_tar_archive_of_a_running_thread(file_system, path, request):
+    def write_archive():
+        with tarfile.open(fileobj=file_system.open(path, "wb"), mode="w") as archive:
+            archive.add(__file__, "member")
+
+    request.addfinalizer(gc.enable)
+    gc.disable()
+    with ThreadPoolExecutor(1) as pool, file_system.transaction:
+        pool.submit(write_archive).result()
+    assert b"member" in file_system.cat(path)
+
+
+def test_transaction_accepts_the_retry_of_a_dropped_file(file_system, path):
+    with ThreadPoolExecutor(1) as pool, file_system.transaction:
+        pool.submit(lambda: file_system.open(path, "wb").write(b"partial")).result()
+        pool.submit(file_system.pipe, path, b"new").result()
+    assert file_system.cat(path) == b"new"
 
 
 def test_transaction_publishes_no_partial_trailer_of_another_thread(file_system, path):
