@@ -3,7 +3,7 @@
 **Found by** the core tester, a model.
 
 **Symptom.** A node returned from a file copy of the time when it was alone, and took 5 creates before it met its two peers. Clients then missed 5 of 20 files that all
-three had stored, and `status` had no warning. 3 of 3 runs.
+three had stored, and `status` had no warning. 3 of 3 runs. In the controller's log, the same mix aborted the node at each start.
 
 **Cause.** The copy elected itself in the same term as its original had after the backup, so its different entries passed the log-matching check. Only a trusted disk skipped terms.
 

@@ -13,7 +13,8 @@ which was shorter than the controller's interval.
 
 **Still open.** The old disks name no newer node. So without contact, the copies get the messages of a whole cluster that has moved to new disks, which must resume. After a block-level
 rollback, they get those of an ordinary restart, and resume at once. The same wait would narrow that case, but delay every restart of a whole group by 3 s. It was not tried.
-Two controllers then publish different maps under one version. The tester once saw a node abort in `map::at` in that state, which was not traced.
+Two controllers then publish different maps under one version. Nodes match deltas by version alone, so intact nodes adopt the old controller's map if its version is higher.
+In 1 of 3 runs of such a case, the restored node aborted in `map::at`, also after a restart. That was not traced. A hash chain over the deltas would detect the mix, but was not built.
 
 **Tests.** `FormerVotersTest`, with an expected failure for each open case.
 

@@ -121,6 +121,24 @@ TEST_P(FormerVotersTest, KnownIssueCopiesResumeDuringAPartition) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_resumed), "has_resumed");
 }
 
+// Map deltas are matched by their version alone, which both controllers have used.
+TEST_P(FormerVotersTest, KnownIssueResumedCopySpreadsItsClusterMap) {
+  GrowCluster(1, 2);
+  DelayFirstContact(20s);
+  StartFromBackups();
+  ASSERT_TRUE(WaitForFormerMembership());
+  for (int count = 0; count < 100; ++count) {
+    pb::ControlRequest request;
+    request.mutable_set_balancer()->set_enabled(count % 2 == 1);
+    ASSERT_TRUE(cluster_->ControlAt(0, request).ok());
+  }
+  const uint64_t copy_version = cluster_->FindMember(0)->GetMetrics().map_version;
+  ASSERT_LT(cluster_->FindMember(1)->GetMetrics().map_version, copy_version / 2);
+  simulator_.RunFor(30s);
+  const uint64_t peer_version = cluster_->FindMember(1)->GetMetrics().map_version;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peer_version, copy_version), "peer_version");
+}
+
 // Until the first contact, the nodes get the same messages as after an ordinary restart.
 TEST_P(FormerVotersTest, KnownIssueBlockLevelRollbackResumesBeforeTheFirstContact) {
   GrowCluster(3, 3);
