@@ -6,6 +6,6 @@
 
 **Fix.** A client prefers the first node of the referral, which is random. It takes another only if that answers in a third of the time, or 50 ms sooner.
 
-**Test.** `HandshakeSpreadTest`.
+**Test.** `HandshakeSpreadTest`. `test_known_issues_client_restart.py` shows what remains, with 6,000 clients; it passes with 300.
 
 **Cost.** If the preferred node is paused, the handshake starts two probe round trips later. Three cores still need about the default timeout for 25,000 handshakes.

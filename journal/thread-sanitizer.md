@@ -19,5 +19,5 @@ On d24d5c9d, the 487 unit tests of those components had no report. 113 cluster t
 `ForkGuard` again. With the fence replaced, the 12 tests of backups, garbage and `verify` that were repeated had none. One report was new and is false: `ForkGuard` nests
 its read lock inside another mutex, which cannot deadlock because readers are preferred.
 
-Seven cluster tests failed. Three were [the import's timeouts](bug-import-starves-its-own-lines.md). Three of the silent name server and one of the checkpoint example
-were not traced; their build directory was assembled from two builds.
+Seven cluster tests failed. Three were [the import's timeouts](bug-import-starves-its-own-lines.md). Three needed the library of the silent name server, which that build
+lacked. The checkpoint example failed twice on the loaded host, untraced, and then passed alone.
