@@ -85,6 +85,23 @@ def test_recovery_names_the_files_that_share_a_location_while_the_queue_is_off(d
         assert any(path in warning for warning in result["warnings"])
 
 
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_shared_location_is_found_after_the_recovered_file_has_moved(disaster, is_renamed):
+    disaster.cluster.run("garbage", "enable")
+    disaster.client.create("/other/single-owner", locations=[(7, 2), (8, 2), (7, 2)])
+    groups = lose_shard_with_shared_location(disaster)
+    recover_shards(disaster, groups, expected_status=1)
+    path = "/other/original" if is_renamed else "/lost/original"
+    if is_renamed:
+        disaster.client.rename("/lost/original", path)
+    else:
+        disaster.cluster.run("admin", "migrate", "/lost", "--to", disaster.other_shard)
+    assert sorted(recover_shards(disaster, groups, expected_status=1)) == sorted(
+        [("shared_location", path), ("shared_location", "/other/copy")])
+    disaster.client.delete(path)
+    assert recover_shards(disaster, groups) == []
+
+
 def test_only_the_recovery_ends_its_suspension_also_on_a_new_shard(disaster):
     cluster, client = disaster.cluster, disaster.client
     cluster.run("garbage", "enable")

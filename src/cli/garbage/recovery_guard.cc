@@ -1,6 +1,11 @@
 #include "cli/garbage/recovery_guard.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
+
 #include <algorithm>
+#include <deque>
 
 #include "base/check.h"
 #include "base/errors.h"
@@ -13,68 +18,81 @@
 namespace ridgeway {
 namespace {
 
-struct RecoveredLocation {
-  uint64_t object = 0;
-  uint32_t server = 0;
-  bool is_freed = false;
-  bool has_owner = false;
-  bool is_shared = false;
+constexpr uint64_t kMaxHashesPerPass = uint64_t{1} << 27;  // 1 GiB.
 
-  std::pair<uint64_t, uint32_t> GetKey() const { return {object, server}; }
-};
+using LocationKey = std::pair<uint64_t, uint32_t>;  // The object and the server.
+using LocationSet = absl::flat_hash_set<LocationKey>;
 
-using RecoveredLocations = std::vector<RecoveredLocation>;  // Sorted by key.
-
-// Returns each of `locations` that `recovered` has, once.
-std::set<RecoveredLocation*> FindLocations(RecoveredLocations& recovered,
-                                           std::span<const Location> locations) {
-  std::set<RecoveredLocation*> matches;
-  for (const Location& location : locations) {
-    const std::pair key(location.object, location.server);
-    const auto found = std::ranges::lower_bound(recovered, key, {}, &RecoveredLocation::GetKey);
-    if (found != recovered.end() && found->GetKey() == key) matches.insert(&*found);
-  }
-  return matches;
+// Visits each distinct location of each file, with the file's directory and name.
+Status VisitLocations(
+    ClusterCut& cut,
+    absl::FunctionRef<void(const LocationKey&, std::string_view, std::string_view)> visit) {
+  std::vector<LocationKey> keys;
+  return WalkCut(cut, [&](std::string_view directory, std::string_view name, const Entry& entry) {
+    keys.clear();
+    for (const Location& location : entry.locations)
+      keys.emplace_back(location.object, location.server);
+    std::ranges::sort(keys);
+    keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+    for (const LocationKey& key : keys) visit(key, directory, name);
+    return Status();
+  });
 }
 
-Result<RecoveredLocations> ReadLocations(Session& session, const std::set<ShardId>& shards,
-                                         const recovery::FreedLocations& freed) {
+// Returns those of `freed` that a file of `shards` has.
+Result<LocationSet> FindFreedLocations(Session& session, const std::set<ShardId>& shards,
+                                       const recovery::FreedLocations& freed, bool& has_locations) {
   const auto is_selected = [&](const pb::GroupStatus& shard) {
     return shards.contains(shard.id());
   };
   RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session, is_selected));
-  RecoveredLocations recovered;
-  const auto add_locations = [&](std::string_view, std::string_view, const Entry& entry) {
+  LocationSet matches;
+  const auto add_matches = [&](std::string_view, std::string_view, const Entry& entry) {
     for (const Location& location : entry.locations) {
-      recovered.push_back({location.object, location.server, freed.Contains(location)});
+      has_locations = true;
+      if (freed.Contains(location)) matches.emplace(location.object, location.server);
     }
     return Status();
   };
-  RIDGEWAY_RETURN_IF_ERROR(WalkPartialCut(*cut, add_locations).status());
-  std::ranges::sort(recovered, {}, &RecoveredLocation::GetKey);
-  return recovered;
+  RIDGEWAY_RETURN_IF_ERROR(WalkPartialCut(*cut, add_matches).status());
+  return matches;
 }
 
-Status AddConflictingPaths(Session& session, RecoveredLocations& recovered,
+// Returns the hash of each location that several files have, and each hash that collides.
+Result<absl::flat_hash_set<uint64_t>> FindRepeatedHashes(ClusterCut& cut) {
+  uint64_t location_count = 0;
+  RIDGEWAY_RETURN_IF_ERROR(VisitLocations(cut, [&](const auto&...) { ++location_count; }));
+  const uint64_t pass_count = (location_count + kMaxHashesPerPass - 1) / kMaxHashesPerPass;
+  absl::flat_hash_set<uint64_t> repeated_hashes;
+  for (uint64_t pass = 0; pass < pass_count; ++pass) {
+    std::deque<uint64_t> hashes;  // A vector would need three times the memory while it grows.
+    RIDGEWAY_RETURN_IF_ERROR(VisitLocations(cut, [&](const LocationKey& key, const auto&...) {
+      const uint64_t hash = absl::HashOf(key);
+      if (hash % pass_count == pass) hashes.push_back(hash);
+    }));
+    std::ranges::sort(hashes);
+    for (size_t index = 1; index < hashes.size(); ++index) {
+      if (hashes[index] == hashes[index - 1]) repeated_hashes.insert(hashes[index]);
+    }
+  }
+  return repeated_hashes;
+}
+
+// Compares the files of all shards, since a recovered file can move once its shard is online.
+Status AddConflictingPaths(Session& session, const LocationSet& freed_locations,
                            LocationConflicts& conflicts) {
   RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
-  bool has_conflict = false;
-  const auto count_owners = [&](std::string_view, std::string_view, const Entry& entry) {
-    for (RecoveredLocation* match : FindLocations(recovered, entry.locations)) {
-      match->is_shared = std::exchange(match->has_owner, true);
-      has_conflict |= match->is_shared || match->is_freed;
-    }
-    return Status();
-  };
-  RIDGEWAY_RETURN_IF_ERROR(WalkCut(*cut, count_owners));
-  if (!has_conflict) return {};
-  return WalkCut(*cut, [&](std::string_view directory, std::string_view name, const Entry& entry) {
-    for (const RecoveredLocation* match : FindLocations(recovered, entry.locations)) {
-      if (match->is_freed) conflicts.freed_paths.insert(JoinPath(directory, name));
-      if (match->is_shared) conflicts.shared_paths.insert(JoinPath(directory, name));
-    }
-    return Status();
-  });
+  RIDGEWAY_ASSIGN_OR_RETURN(repeated_hashes, FindRepeatedHashes(*cut));
+  if (repeated_hashes.empty() && freed_locations.empty()) return {};
+  absl::flat_hash_map<LocationKey, std::string> first_owner_paths;
+  return VisitLocations(
+      *cut, [&](const LocationKey& key, std::string_view directory, std::string_view name) {
+        if (freed_locations.contains(key)) conflicts.freed_paths.insert(JoinPath(directory, name));
+        if (!repeated_hashes.contains(absl::HashOf(key))) return;
+        const std::string path = JoinPath(directory, name);
+        const auto [first_owner, is_first] = first_owner_paths.emplace(key, path);
+        if (!is_first) conflicts.shared_paths.insert({first_owner->second, path});
+      });
 }
 
 }  // namespace
@@ -105,10 +123,10 @@ Result<LocationConflicts> RecoveryGuard::FindLocationConflicts(
   LocationConflicts conflicts;
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
   if (recovered_shards.empty() || GetNewestSettings(queues).version() == 0) return conflicts;
-  RIDGEWAY_ASSIGN_OR_RETURN(recovered, ReadLocations(session_, recovered_shards, freed));
-  if (recovered.empty()) return conflicts;
-  conflicts.has_collectable_locations = true;
-  RIDGEWAY_RETURN_IF_ERROR(AddConflictingPaths(session_, recovered, conflicts));
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      freed_locations,
+      FindFreedLocations(session_, recovered_shards, freed, conflicts.has_collectable_locations));
+  RIDGEWAY_RETURN_IF_ERROR(AddConflictingPaths(session_, freed_locations, conflicts));
   if (!GetNewestSettings(queues).enabled())
     conflicts.allowed_shared_paths.merge(conflicts.shared_paths);
   return conflicts;

@@ -10,8 +10,8 @@ namespace ridgeway {
 
 // The files that a recovery has brought back, and that no longer own their data.
 struct LocationConflicts {
-  std::set<std::string> freed_paths;   // A collector has, or may have, received a location.
-  std::set<std::string> shared_paths;  // All files that have one location with a recovered file.
+  std::set<std::string> freed_paths;           // A collector has, or may have, received a location.
+  std::set<std::string> shared_paths;          // All files, on any shard, that share a location.
   std::set<std::string> allowed_shared_paths;  // Has them instead while the queue is off.
   // The queue was ever on, and a recovered file has a location.
   bool has_collectable_locations = false;
