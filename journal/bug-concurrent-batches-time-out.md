@@ -14,7 +14,10 @@ A single batch behaves as before. On real nodes, the 100 threads took 5.2 s with
 
 **Failed attempt.** With shares of 4,096 items, some still expired on a simulated shard that applies 6,600 writes a second. So did 5% of the lookups, with shares of 32,768.
 
-**Tests.** `ConcurrentBatchesTest`. Two of its four tests bound the fix's cost, and pass without it.
+**A regression,** found by a tester of the fixes, a model. The window first opened only after a round of a whole timeout. A batch that also had items for a healthy
+shard measured slightly less, and took up to nine timeouts. Half a timeout now opens it.
+
+**Tests.** `ConcurrentBatchesTest`. Two of its tests bound the fix's cost, and pass without it.
 
 **Cost.** Concurrent batches need a few more round trips, and one more timeout to fail on a shard that is down. If every write takes over 250 ms, write batches are together
 only as fast as one. A shard that needs over 500 ms for 2,048 writes is still overloaded: at 2,200 a second, 5% of the items expired, and 66% before.

@@ -38,8 +38,8 @@ class BatchWindow {
     const Duration latency = now - round_started_at_;
     round_started_at_ = now;
     completed_count_ = 0;
-    if (latency >= call_timeout_) {
-      size_ = kMaxSize;  // While a shard is down, each round takes the whole timeout.
+    if (latency >= call_timeout_ / 2) {
+      size_ = kMaxSize;  // While a shard is down, each round takes most of the timeout.
     } else if (latency < Call::kOverdueAge / 4) {
       size_ *= 2;
     } else if (latency > Call::kOverdueAge / 2) {

@@ -18,9 +18,15 @@ class ConcurrentBatchesTest : public testing::Test {
   }
 
   Future StartUpdates(const std::string& directory, size_t item_count) {
+    return StartMixedUpdates({directory}, item_count);
+  }
+
+  // The items of the batch alternate among `directories`.
+  Future StartMixedUpdates(const std::vector<std::string>& directories, size_t item_count) {
     return test_.StartOnLoop([=, this](AsyncClient& client, const auto& done) {
       std::vector<FileUpdate> updates(item_count);
       for (size_t index = 0; index < item_count; ++index) {
+        const std::string& directory = directories[index % directories.size()];
         updates[index] = {fmt::format("{}/file-{}", directory, index % kFileCount), {.size = 1}};
       }
       client.UpdateMany(std::move(updates), [=, this](const auto& results) {
@@ -90,6 +96,19 @@ TEST_F(ConcurrentBatchesTest, SmallWindowsDelayTheFailureOfBatchesByOneTimeoutAt
   DropRequestsTo(3);
   EXPECT_LT(RunBatches("/b", 20, 1000) / 1ms, (2 * kTimeout + 100ms) / 1ms);
   EXPECT_EQ(failed_count_, 20'000);
+  test_.UnblockCalls();
+}
+
+TEST_F(ConcurrentBatchesTest, SilentShardDelaysMixedBatchesByTwoTimeoutsAtMost) {
+  constexpr Duration kTimeout = 2s;
+  test_.ReplaceClient(kTimeout);
+  DropRequestsTo(3);
+  const TimePoint start = test_.simulator().Now();
+  std::vector<Future> batches(32);
+  for (Future& batch : batches) batch = StartMixedUpdates({"/a", "/a", "/b"}, 1800);
+  for (const Future& batch : batches) test_.Wait(batch);
+  EXPECT_LT((test_.simulator().Now() - start) / 1ms, 3 * kTimeout / 1ms);
+  EXPECT_EQ(failed_count_, 32 * 600);
   test_.UnblockCalls();
 }
 
