@@ -164,6 +164,7 @@ class Namespace {
 
   // Records that the trees below `end_number` were removed before `wall_time_us`.
   void AddTrashTimestamp(uint64_t end_number, int64_t wall_time_us);
+  void ClearTrashTimestamps() { trash_timestamps_.Clear(); }
   const TimestampList& trash_timestamps() const { return trash_timestamps_; }
 
   // The trees that have entered or left the trash on this shard. Not a part of the replicated

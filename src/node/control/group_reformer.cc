@@ -160,6 +160,7 @@ std::string GroupReformer::EncodeShardCommand(const pb::ReformGroupRequest& requ
       replica == nullptr ? 0 : replica->state().retries.FindNewestIssueTimeUs());
   begin.set_is_former_voter(request.is_former_voter());
   begin.set_records_surviving_counters(true);
+  begin.set_restarts_trash_retention(true);
   const bool has_state = std::ranges::any_of(
       dependencies_.replicas.host().GetGroupStatuses(), [&](const raft::GroupStatus& status) {
         return status.group == request.group() &&

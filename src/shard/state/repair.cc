@@ -311,6 +311,8 @@ void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
   if (begin.lacks_freed_locations()) recovery.set_forgotten_release_time_us(begin.issue_time_us());
   recovery.set_is_offline(true);
   state.name_space.store().garbage_queue().Suspend(kRecoverySuspension);
+  // The lost part of the log may have restored a tree. The next leader dates all trees again.
+  if (begin.restarts_trash_retention()) state.name_space.ClearTrashTimestamps();
   // A client may still retry a write that the lost part of the log has executed.
   if (IsBugInjected("recovery_keeps_earlier_writes")) return;
   state.retries.AdvanceWatermark(begin.issue_time_us());

@@ -48,6 +48,27 @@ class LostMajorityTest : public testing::Test, public LostMajorityScenario {
   }
 };
 
+TEST_F(LostMajorityTest, TreeWhoseRestoreWasLostStaysInTheTrashForAnotherDay) {
+  const auto advance_clocks = [&](Duration offset) {
+    for (size_t index = 0; index < kShardCount; ++index) {
+      cluster().GetMachine(index).JumpWallClock(offset);
+    }
+    simulator().RunFor(6min);  // The watermark is five minutes behind.
+  };
+  Mkdir("/lost/tree");
+  ASSERT_EQ(Wait(StartTrashTree("/lost/tree")), ErrorCode::kOk);
+  StopSurvivor();
+  ASSERT_EQ(Wait(StartRestore(ListTrash().at(0).id)), ErrorCode::kOk);
+  LoseMajority();
+  advance_clocks(25h);
+  Recover();
+  simulator().RunFor(1min);
+  advance_clocks(23h);
+  EXPECT_EQ(ListTrash().size(), 1);
+  advance_clocks(1h);
+  EXPECT_THAT(ListTrash(), IsEmpty());
+}
+
 TEST_F(LostMajorityTest, CurrentSurvivorLosesNothingAndIsReplicatedAgain) {
   CreateFiles("/lost", 100);
   const std::multiset<std::string> paths = Walk("/");
