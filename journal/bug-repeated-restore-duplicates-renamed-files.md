@@ -17,5 +17,11 @@ comparison found in place is never created, so a rename during the restore does 
 
 **Cost.** Each merge of files with locations reads the whole namespace, and the backup up to three more times. It needs 24 bytes for each location, or 48 with `--path`.
 
+An interrupted copy with `--to` of files that were renamed since the backup looks like such a duplicate, so it must be removed and restored again.
+
+**A renamed tree in the trash.** With the queue off, a copy of trashed files is allowed, and the operator must purge the trash before enabling the queue. A tester of
+the fix, a model, found that the reminder was missing if the tree had been renamed first. Any tree that the backup's trash lacks now causes one
+(`test_restore_warns_of_a_trashed_copy_with_another_path`). `garbage enable` still does not verify that rule.
+
 **A lead that did not reproduce.** `garbage enable` directly after `rm -r --permanent` of a copy queued nothing, since a removal reads the setting in its own log entry or
 prepare. That held for 300,000 files in one partition, in several, during a migration, and with a restart in between, three times each.

@@ -171,6 +171,18 @@ def test_whole_restore_notices_a_trashed_copy(create_cluster, tmp_path, is_queue
     assert not target.run_json("garbage", "status")["enabled"]
 
 
+@pytest.mark.parametrize("options", [[], ["--merge"]])
+def test_restore_warns_of_a_trashed_copy_with_another_path(create_cluster, tmp_path, options):
+    cluster = create_cluster(node_count=1)
+    client = ridgeway.Client(cluster.config_path, timeout=60)
+    create_files(client, "/data", [0])
+    cluster.run("backup", tmp_path / "backup")
+    client.rename("/data", "/renamed")
+    client.remove_tree("/renamed")
+    result = cluster.run("restore", tmp_path / "backup", "--path", "/data", *options)
+    assert "before you enable the garbage queue" in result.stderr
+
+
 def list_file_paths(client):
     return sorted(path for path, _ in client.walk("/", server=7))
 

@@ -94,12 +94,20 @@ Status IncludeTrash(Client& client, const pb::BackupMetadata& metadata, RestoreS
 Status ReportTrashedCopy(Client& client, const RestoreScope& scope,
                          const TrashedTreeKeys& trees_of_backup) {
   RIDGEWAY_ASSIGN_OR_RETURN(trees, client.ListTrash());
+  std::erase_if(trees, [&](const TrashedTree& tree) {
+    return trees_of_backup.contains({tree.path, tree.removed_at_ns});
+  });
+  if (trees.empty()) return Status();
   const std::string_view path = GetOriginalPath(scope.path);
   const auto copy = std::ranges::find_if(trees, [&](const TrashedTree& tree) {
-    return (HasPathPrefix(tree.path, path) || HasPathPrefix(path, tree.path)) &&
-           !trees_of_backup.contains({tree.path, tree.removed_at_ns});
+    return HasPathPrefix(tree.path, path) || HasPathPrefix(path, tree.path);
   });
-  if (copy == trees.end()) return Status();
+  if (copy == trees.end()) {
+    PrintMessage(
+        "warning: if the originals of restored files were renamed and then removed, the trash has "
+        "the same locations; purge them before you enable the garbage queue");
+    return Status();
+  }
   PrintMessage(
       fmt::format("warning: {} in the trash (id {}) may have the same locations as restored files; "
                   "purge it before you enable the garbage queue",
