@@ -18,6 +18,10 @@ the allowance after a rejected vote, and no timeout while a stalled disk holds a
 empty replica on a node outside its group. That replica asked only its creator whether it was a member, and the creator had left the group before it. An empty
 replica now also asks the voters that its recovery found. A real node asks the leader in the cluster map too, which that test's hosts do not have.
 
-**Tests.** `ShardWithSlowSyncsElectsALeaderAfterARestart`, `EmptyReplicaQueriesTheVotersThatItsRecoveryFound`.
+**One slow voter.** Another tester of the fixes, a model, then found no leader for 40 s if only one survivor was slow. The allowance comes from the candidate's own disk,
+and its backoff ended at 1.9 s, before the vote was durable. It now grows to 7.7 s, which is also the delay after a lost vote in the seventh campaign in a row.
+The election then took 17 s, and 38 s in the simulator, where writes are as slow as syncs. A vote that takes over 7.7 s still elects nobody.
+
+**Tests.** `FastCandidateWaitsForASlowVoter`, `ShardWithSlowSyncsElectsALeaderAfterARestart`, `EmptyReplicaQueriesTheVotersThatItsRecoveryFound`.
 
 **Cost.** If a replica's last two sampled writes took 20 ms or more, a candidate that fails delays that replica's campaign by three times that latency, at most 15 s.

@@ -1,11 +1,14 @@
 #include "raft/core/election.h"
 
+#include <array>
+
 #include "base/coverage.h"
 
 namespace ridgeway::raft {
 namespace {
 
-constexpr int kMaxBackoffFactor = 8;
+// The timeouts of consecutive campaigns, in election timeouts.
+constexpr std::array kBackoffFactors = {1, 2, 3, 4, 8, 16, 32};
 constexpr Duration kGapLifetime = 30s;
 
 }  // namespace
@@ -185,8 +188,8 @@ void Election::StartVote() {
   state_.SaveHardState();
   ++state_.election_count;
   // The backoff lets an election finish on disks whose syncs outlast the timeout.
-  failed_campaign_count_ = std::min(failed_campaign_count_ + 1, kMaxBackoffFactor);
-  ScheduleCampaign(state_.options.election_timeout * failed_campaign_count_ +
+  failed_campaign_count_ = std::min<int>(failed_campaign_count_ + 1, kBackoffFactors.size());
+  ScheduleCampaign(state_.options.election_timeout * kBackoffFactors[failed_campaign_count_ - 1] +
                    state_.GetSyncAllowance() + GenerateRetryDelay());
   campaign_nonce_ = state_.environment.GenerateRandom();
   RequestVotes(MessageType::kVote);

@@ -38,5 +38,19 @@ TEST_F(SlowSyncTest, FailoverTakesOneTerm) {
   EXPECT_EQ(cluster.GetStatus(cluster.FindLeader(kGroup), kGroup).term, term + 1);
 }
 
+TEST_F(SlowSyncTest, FastCandidateWaitsForASlowVoter) {
+  GetDisk(2).GetConditions() = {.min_latency = 1200ms, .max_latency = 1200ms};
+  for (int count = 0; count < 5; ++count) {
+    RunFor(1s);
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
+  }
+  Isolate(2);  // Its shorter log rules it out as a candidate.
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
+  cluster.GetMachine(1).Kill();
+  cluster.GetNetwork().Heal();
+  // Each of the seven campaigns waits up to 4.8 s for two writes and two syncs.
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 60s));
+}
+
 }  // namespace
 }  // namespace ridgeway::raft
