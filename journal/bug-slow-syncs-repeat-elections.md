@@ -22,6 +22,8 @@ replica now also asks the voters that its recovery found. A real node asks the l
 and its backoff ended at 1.9 s, before the vote was durable. It now grows to 7.7 s, which is also the delay after a lost vote in the seventh campaign in a row.
 The election then took 17 s, and 38 s in the simulator, where writes are as slow as syncs. A vote that takes over 7.7 s still elects nobody.
 
-**Tests.** `FastCandidateWaitsForASlowVoter`, `ShardWithSlowSyncsElectsALeaderAfterARestart`, `EmptyReplicaQueriesTheVotersThatItsRecoveryFound`.
+**Regression.** That tester also found that the higher limit let a failed leader transfer hold all writes for 15 s. Transfers keep the former 3 s.
+
+**Tests.** `FailedTransferHoldsCommandsForAtMostThreeSeconds`, `FastCandidateWaitsForASlowVoter`, `ShardWithSlowSyncsElectsALeaderAfterARestart`, `EmptyReplicaQueriesTheVotersThatItsRecoveryFound`.
 
 **Cost.** If a replica's last two sampled writes took 20 ms or more, a candidate that fails delays that replica's campaign by three times that latency, at most 15 s.

@@ -8,6 +8,7 @@ namespace ridgeway::raft {
 namespace {
 
 constexpr int kMinimalQuorumTimeoutFactor = 8;
+constexpr Duration kMaxTransferAllowance = 3s;  // A transfer holds all commands.
 
 }  // namespace
 
@@ -69,8 +70,8 @@ void Leader::TransferLeadership(NodeId target) {
       target == kNoNode ? FindBestTransferTarget() : replicator_.FindFollower(target);
   if (follower == nullptr || !IsTransferTarget(*follower)) return;
   transfer_target_ = follower->node;
-  transfer_deadline_ =
-      state_.environment.Now() + state_.options.election_timeout / 2 + state_.GetSyncAllowance();
+  transfer_deadline_ = state_.environment.Now() + state_.options.election_timeout / 2 +
+                       std::min(state_.GetSyncAllowance(), kMaxTransferAllowance);
   is_timeout_now_sent_ = false;
 }
 

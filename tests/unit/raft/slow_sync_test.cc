@@ -52,5 +52,18 @@ TEST_F(SlowSyncTest, FastCandidateWaitsForASlowVoter) {
   EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 60s));
 }
 
+TEST_F(SlowSyncTest, FailedTransferHoldsCommandsForAtMostThreeSeconds) {
+  SlowDownDisks(2s);
+  RunFor(20s);
+  for (NodeId node = 1; node <= 3; ++node) GetDisk(node).GetConditions() = {};
+  RunFor(10s);
+  const NodeId leader = cluster.FindLeader(kGroup);
+  ASSERT_NE(leader, kNoNode);
+  const NodeId target = leader % 3 + 1;
+  cluster.FindGroup(leader, kGroup)->TransferLeadership(target);
+  cluster.GetMachine(target).Kill();
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 3500ms));
+}
+
 }  // namespace
 }  // namespace ridgeway::raft
