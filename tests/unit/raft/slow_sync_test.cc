@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/raft/host_fixture.h"
 
 namespace ridgeway::raft {
@@ -10,6 +12,18 @@ class SlowSyncTest : public HostTest {
       GetDisk(node).GetConditions() = {.min_latency = latency, .max_latency = latency + 10ms};
     }
     for (int count = 0; count < 5; ++count) ASSERT_TRUE(cluster.CommitCommands(kGroup, 1, 30s));
+  }
+
+  void KillLeaderWithOneSlowVoter(Duration latency) {
+    GetDisk(2).GetConditions() = {.min_latency = latency, .max_latency = latency};
+    for (int count = 0; count < 5; ++count) {
+      RunFor(1s);
+      ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
+    }
+    Isolate(2);  // Its shorter log rules it out as a candidate.
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
+    cluster.GetMachine(1).Kill();
+    cluster.GetNetwork().Heal();
   }
 };
 
@@ -39,17 +53,17 @@ TEST_F(SlowSyncTest, FailoverTakesOneTerm) {
 }
 
 TEST_F(SlowSyncTest, FastCandidateWaitsForASlowVoter) {
-  GetDisk(2).GetConditions() = {.min_latency = 1200ms, .max_latency = 1200ms};
-  for (int count = 0; count < 5; ++count) {
-    RunFor(1s);
-    ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
-  }
-  Isolate(2);  // Its shorter log rules it out as a candidate.
-  ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
-  cluster.GetMachine(1).Kill();
-  cluster.GetNetwork().Heal();
+  KillLeaderWithOneSlowVoter(1200ms);
   // Each of the seven campaigns waits up to 4.8 s for two writes and two syncs.
   EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 60s));
+}
+
+TEST_F(SlowSyncTest, KnownIssueVoteOutlastsTheLongestCampaign) {
+  KillLeaderWithOneSlowVoter(5s);
+  const bool has_committed = cluster.CommitCommands(kGroup, 1, 300s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_committed), "has_committed");
+  GetDisk(2).GetConditions() = {};
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 30s));
 }
 
 TEST_F(SlowSyncTest, FailedTransferHoldsCommandsForAtMostThreeSeconds) {
