@@ -7,7 +7,10 @@ removed half a minute earlier.
 
 A shortage purged the oldest trees, whoever had caused it.
 
-## Fix
+## A fix that was undone
+
+9da95b6b built the following. It was undone because the manual promises that trees are purged oldest first, and every fix that refuses no create must
+break that order. It also chose what to destroy by an `mtime_ns` that clients can set, and no tester had tried it.
 
 The index of the trash keeps each credential's trees and their size. If the oldest trees include one of another credential, the credential with the most
 trash loses its oldest trees instead. A tree is purged out of order only if both hold:
@@ -25,16 +28,16 @@ With one credential the order is as before. No format or protocol changes, since
 | Refuse the loop's creates | Creates are promised not to fail because of the trash |
 | Group by quota | A node that has only a fragment of a tree does not know its former quota. That needs a new stored field |
 
-## Tests
+## Its tests
 
 `TrashCredentialTest` in `tests/simulation/scenarios/trash_memory_test.cc`. Two of its tests fail without the fix, and the other two describe the first two rejected options.
 On real nodes of 128 MiB, the three trees outlasted loops with trees of 40, 3,000 and 20,000 files, the last in three fragments.
 
-## Cost
+## Its cost
 
 The index takes about 32 bytes more for each tree. A busy credential keeps as little as half of the trash that it kept before.
 
 ## What stays open
 
-`QuotaProtectsTheTrashOfOthers` is expected to fail: clients that share a credential still displace each other's trees. So do several loops of which none has half of the
-trash, and a loop that sets an old `mtime_ns` on its directories.
+`QuotaProtectsTheTrashOfOthers` is expected to fail. Even with that fix, clients that shared a credential displaced each other's trees. So did several loops of
+which none had half of the trash.

@@ -21,7 +21,8 @@ An interrupted copy with `--to` of files that were renamed since the backup look
 
 **A renamed tree in the trash.** With the queue off, a copy of trashed files is allowed, and the operator must purge the trash before enabling the queue. A tester of
 the fix, a model, found that the reminder was missing if the tree had been renamed first. Any tree that the backup's trash lacks now causes one
-(`test_restore_warns_of_a_trashed_copy_with_another_path`). `garbage enable` still does not verify that rule.
+(`test_restore_warns_of_a_trashed_copy_with_another_path`). `garbage enable` still does not verify that rule. We built no such check: it needs a cut of the
+whole namespace, which can fail on nodes that the trash fills, so busy clusters could not enable the queue. `test_known_issues_restore.py` shows both open cases.
 
 **A lead that did not reproduce.** `garbage enable` directly after `rm -r --permanent` of a copy queued nothing, since a removal reads the setting in its own log entry or
 prepare. That held for 300,000 files in one partition, in several, during a migration, and with a restart in between, three times each.

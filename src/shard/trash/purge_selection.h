@@ -12,9 +12,6 @@ namespace ridgeway {
 // Returns the oldest trees whose parts in `indexes` free `needed_bytes`, in order of age. It omits
 // each tree that the others make unnecessary, smallest first, and the trees that
 // `can_purge` rejects. Its time is bounded, so with many small trees the result may free less.
-//
-// A tree goes before an older one of another credential if it was created after that one's removal,
-// and the later trees of its own credential take over half of the trash in `indexes`.
 std::vector<TrashId> SelectTreesToPurge(std::span<const TrashIndex* const> indexes,
                                         uint64_t needed_bytes, PurgeHorizon horizon,
                                         absl::FunctionRef<bool(TrashId)> can_purge);

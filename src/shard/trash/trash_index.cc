@@ -1,7 +1,5 @@
 #include "shard/trash/trash_index.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <memory>
 
@@ -18,49 +16,24 @@ constexpr uint64_t kDirectoryBytes = 40;
 constexpr uint64_t kNameCompressionRatio = 2;
 constexpr uint64_t kLocationBytes = 10;
 constexpr uint64_t kPartitionBytes = 512;
-// The directory /../trash-SHARD/NUMBER, and the tree's records in the index.
-constexpr TrashUsage kItemUsage = {.entry_count = 1, .memory_bytes = 128};
+// The directory /../trash-SHARD/NUMBER, and the tree's record in the index.
+constexpr TrashUsage kItemUsage = {.entry_count = 1, .memory_bytes = 96};
 // A garbage queue that has not shrunk for this long has no running collector.
 constexpr Duration kCollectorTimeout = 3s;
 
-// Returns `part` with `entries` added.
-TrashTreePart MeasureEntries(const EntryTree& tree, const EntryRange& entries, TrashTreePart part) {
-  TrashUsage& usage = part.usage;
+TrashUsage MeasureEntries(const EntryTree& tree, const EntryRange& entries) {
+  TrashUsage usage;
   SubtreeReader(tree, entries).ReadAll([&](const EntryKey& key, const StoredEntry& entry) {
     ++usage.entry_count;
     const uint64_t location_bytes = kLocationBytes * entry.attributes.locations.size();
     usage.location_bytes += location_bytes;
     usage.memory_bytes += (entry.attributes.is_directory() ? kDirectoryBytes : kEntryBytes) +
                           key.name.size() / kNameCompressionRatio + location_bytes;
-    if (entry.attributes.is_directory()) {
-      part.creation_time_ns = std::min(part.creation_time_ns, entry.attributes.mtime_ns);
-    }
   });
-  return part;
-}
-
-NameHash HashCredential(uint64_t hash_seed, std::string_view trash_path) {
-  // The slash keeps HashName from ignoring a suffix such as ".tmp".
-  return HashName(
-      hash_seed,
-      fmt::format("{}/", ParseTrashPath(trash_path).value_or(TrashPath()).escaped_credential));
+  return usage;
 }
 
 }  // namespace
-
-TrashUsage& TrashUsage::operator+=(const TrashUsage& other) {
-  entry_count += other.entry_count;
-  memory_bytes += other.memory_bytes;
-  location_bytes += other.location_bytes;
-  return *this;
-}
-
-TrashUsage& TrashUsage::operator-=(const TrashUsage& other) {
-  entry_count -= other.entry_count;
-  memory_bytes -= other.memory_bytes;
-  location_bytes -= other.location_bytes;
-  return *this;
-}
 
 uint64_t EstimateRemovalBytes(std::string_view path) {
   const uint64_t directory_count = std::ranges::count(path, '/') + 1;
@@ -99,8 +72,9 @@ void TrashIndex::ObserveGarbageQueue() {
 struct TrashIndex::Measurement {
   // Runs on a background thread.
   void Run(const EntryTree& tree) {
-    for (const auto& [id, entries, part] : partitions) {
-      contents.AddPart(id, MeasureEntries(tree, entries, part));
+    for (const auto& [id, entries] : partitions) {
+      contents.AddUsage(id, {.memory_bytes = kPartitionBytes});
+      contents.AddUsage(id, MeasureEntries(tree, entries));
     }
     if (is_rebuild) {
       const std::string root_path = FormatTrashRootPath(shard);
@@ -116,39 +90,32 @@ struct TrashIndex::Measurement {
   }
 
   void MeasureItem(const EntryTree& tree, TrashId id, const StoredEntry& item) {
-    TrashTreePart part{.usage = kItemUsage};
-    tree.Scan({item.children_key}, kMaxNameHash, [&](const EntryKey& key, const StoredEntry&) {
-      part.credential_hash = HashCredential(hash_seed, JoinPath(FormatTrashItemPath(id), key.name));
-      return false;
-    });
-    contents.AddPart(id, MeasureEntries(tree, {item.children_key}, part));
+    contents.AddUsage(id, kItemUsage);
+    contents.AddUsage(id, MeasureEntries(tree, {item.children_key}));
   }
 
   ShardId shard = 0;
   uint64_t hash_seed = 0;
   bool is_rebuild = false;
   std::set<TrashId> changed_ids;
-  std::vector<std::tuple<TrashId, EntryRange, TrashTreePart>> partitions;
+  std::vector<std::pair<TrashId, EntryRange>> partitions;
   Contents contents;
 };
 
-void TrashIndex::Contents::AddPart(TrashId id, const TrashTreePart& part) {
-  TrashTreePart& sum = trees.insert({id, {.credential_hash = part.credential_hash}}).first->second;
-  sum.creation_time_ns = std::min(sum.creation_time_ns, part.creation_time_ns);
-  CredentialTrash& credential = credentials[sum.credential_hash];
-  credential.ids.insert(id);
-  for (TrashUsage* usage : {&sum.usage, &credential.usage, &total}) *usage += part.usage;
+void TrashIndex::Contents::AddUsage(TrashId id, TrashUsage usage) {
+  for (TrashUsage* sum : {&trees[id], &total}) {
+    sum->entry_count += usage.entry_count;
+    sum->memory_bytes += usage.memory_bytes;
+    sum->location_bytes += usage.location_bytes;
+  }
 }
 
 void TrashIndex::Contents::RemoveTree(TrashId id) {
   const auto node = trees.extract(id);
   if (node.empty()) return;
-  const TrashTreePart& part = node.mapped();
-  total -= part.usage;
-  CredentialTrash& credential = credentials.at(part.credential_hash);
-  credential.usage -= part.usage;
-  credential.ids.erase(id);
-  if (credential.ids.empty()) credentials.erase(part.credential_hash);
+  total.entry_count -= node.mapped().entry_count;
+  total.memory_bytes -= node.mapped().memory_bytes;
+  total.location_bytes -= node.mapped().location_bytes;
 }
 
 void TrashIndex::Refresh() {
@@ -167,12 +134,7 @@ void TrashIndex::Refresh() {
   for (const Partition* partition : name_space_.partitions().FindBelow(kTrashPath)) {
     const TrashId id = ParseTrashPath(partition->prefix).value().id;
     if (id.number == 0 || (!is_rebuild && !measurement->changed_ids.contains(id))) continue;
-    measurement->partitions.push_back(
-        {id,
-         {partition->directory_key, partition->range},
-         {.usage = {.memory_bytes = kPartitionBytes},
-          .creation_time_ns = partition->mtime_ns,
-          .credential_hash = HashCredential(name_space_.hash_seed(), partition->prefix)}});
+    measurement->partitions.push_back({id, {partition->directory_key, partition->range}});
   }
   is_measuring_ = true;
   loop_.RunInBackground(
@@ -185,7 +147,7 @@ void TrashIndex::ApplyMeasurement(Measurement& measurement) {
   is_measuring_ = false;
   if (measurement.is_rebuild) return std::swap(contents_, measurement.contents);
   for (const TrashId id : measurement.changed_ids) contents_.RemoveTree(id);
-  for (const auto& [id, part] : measurement.contents.trees) contents_.AddPart(id, part);
+  for (const auto& [id, usage] : measurement.contents.trees) contents_.AddUsage(id, usage);
 }
 
 }  // namespace ridgeway

@@ -1,9 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
-
-#include <map>
 
 #include "base/trash_path.h"
 #include "namespace/namespace.h"
@@ -15,22 +12,6 @@ struct TrashUsage {
   uint64_t entry_count = 0;
   uint64_t memory_bytes = 0;    // An estimate.
   uint64_t location_bytes = 0;  // A part of `memory_bytes`.
-
-  TrashUsage& operator+=(const TrashUsage& other);
-  TrashUsage& operator-=(const TrashUsage& other);
-};
-
-// One replica's part of a tree.
-struct TrashTreePart {
-  TrashUsage usage;
-  int64_t creation_time_ns = INT64_MAX;  // The earliest `mtime_ns` of its directories.
-  NameHash credential_hash = 0;          // Of the name of the credential that removed the tree.
-};
-
-// The trees that one credential has removed.
-struct CredentialTrash {
-  absl::btree_set<TrashId> ids;
-  TrashUsage usage;
 };
 
 inline constexpr Duration kMaxPromptDelay = 5s;
@@ -48,8 +29,7 @@ uint64_t EstimateRemovalBytes(std::string_view path);
 // part of each. It is not replicated: a background walk measures each tree once.
 class TrashIndex {
  public:
-  using TreeMap = absl::btree_map<TrashId, TrashTreePart>;
-  using CredentialMap = std::map<NameHash, CredentialTrash>;
+  using TreeMap = absl::btree_map<TrashId, TrashUsage>;
 
   TrashIndex(EventLoop& loop, Namespace& name_space) : loop_(loop), name_space_(name_space) {}
 
@@ -60,7 +40,6 @@ class TrashIndex {
   void Invalidate() { needs_rebuild_ = true; }
 
   const TreeMap& trees() const { return contents_.trees; }
-  const CredentialMap& credentials() const { return contents_.credentials; }
   const TrashUsage& total() const { return contents_.total; }
 
   // The memory that a purge of `usage`, or of all trees, frees within `horizon`.
@@ -77,10 +56,9 @@ class TrashIndex {
  private:
   struct Contents {
     TreeMap trees;
-    CredentialMap credentials;
     TrashUsage total;
 
-    void AddPart(TrashId id, const TrashTreePart& part);
+    void AddUsage(TrashId id, TrashUsage usage);
     void RemoveTree(TrashId id);
   };
   struct Measurement;

@@ -3,7 +3,6 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/coverage.h"
-#include "client/client_factory.h"
 #include "shard/trash/trash_index.h"
 #include "simulation/scenarios/trash_fixture.h"
 
@@ -237,81 +236,6 @@ TEST_F(TrashMemoryTest, CreateDoesNotWaitForATreeThatCannotBePurged) {
   EXPECT_EQ(test_.Wait(test_.StartCreate("/live/accepted")), kOk);
 }
 
-class TrashCredentialTest : public TrashMemoryTest {
- protected:
-  void SetUp() override {
-    extra_bytes = kLimitBytes * 6 / 10;
-    test_.simulator().RunFor(1s);
-  }
-
-  void UseCredential(const std::string& name) {
-    Process& process = test_.simulator().AddMachine().Start();
-    const Principal principal{name, Role::kAdmin};
-    test_.UseClient(&process.Adopt(CreateAsyncClient(process.GetLoop(),
-                                                     process.CreateClientTransport(principal),
-                                                     {cluster->GetAddresses()}, {})));
-  }
-};
-
-TEST_F(TrashCredentialTest, LoopOfRemovalsPurgesItsOwnOldestTrees) {
-  TrashLargeTree("/other", 100);
-  UseCredential("job");
-  constexpr int kTreeCount = 150;
-  for (int index = 0; index < kTreeCount; ++index) TrashLargeTree(fmt::format("/{}", index), 8);
-  const std::vector<std::string> paths = ListTrashedPaths();
-  ASSERT_THAT(paths.size(), testing::AllOf(testing::Gt(50), testing::Lt(kTreeCount)));
-  std::vector<std::string> expected_paths = {"/other"};
-  for (size_t index = kTreeCount + 1 - paths.size(); index < kTreeCount; ++index) {
-    expected_paths.push_back(fmt::format("/{}", index));
-  }
-  EXPECT_EQ(paths, expected_paths);
-}
-
-TEST_F(TrashCredentialTest, RestartedNodesKnowTheCredentialsOfTrashedPartitions) {
-  test_.MkdirOnShard("/other", 2);
-  TrashLargeTree("/other", 150);
-  UseCredential("job");
-  for (int count = 0; count < 20; ++count) {
-    test_.MkdirOnShard("/tree", 2);
-    TrashLargeTree("/tree", 60);
-    if (count != 9) continue;
-    for (size_t index = 0; index < Scenario::kShardCount; ++index) {
-      cluster->GetMachine(index).Kill();
-      cluster->StartNode(index);
-    }
-    ASSERT_TRUE(cluster->WaitUntilSettled());
-  }
-  ASSERT_FALSE(ListEvents("tree_purged").empty());
-  EXPECT_THAT(ListTrashedPaths(), testing::Contains("/other"));
-}
-
-TEST_F(TrashCredentialTest, MassRemovalOfExistingTreesOutlastsOlderTrash) {
-  constexpr int kTreeCount = 20;
-  TrashLargeTree("/tiny", 1);
-  for (int index = 0; index < kTreeCount; ++index) {
-    ASSERT_EQ(CreateLargeFiles(fmt::format("/{}", index), 30), 0);
-  }
-  TrashLargeTree("/other", 150);
-  UseCredential("user");
-  std::vector<std::string> expected_paths = {"/tiny"};
-  for (int index = 0; index < kTreeCount; ++index) {
-    TrashTree(expected_paths.emplace_back(fmt::format("/{}", index)));
-  }
-  extra_bytes += kLimitBytes * 845 / 1000 - MeasureFullestNode();
-  test_.simulator().RunFor(30s);
-  EXPECT_EQ(ListTrashedPaths(), expected_paths);
-}
-
-TEST_F(TrashCredentialTest, LargeNewTreeOutlastsOlderTrash) {
-  TrashLargeTree("/other", 150);
-  UseCredential("user");
-  TrashLargeTree("/tiny", 1);
-  TrashLargeTree("/large", 600);
-  extra_bytes += kLimitBytes * 845 / 1000 - MeasureFullestNode();
-  test_.simulator().RunFor(30s);
-  EXPECT_THAT(ListTrashedPaths(), ElementsAre("/tiny", "/large"));
-}
-
 // Almost all memory of these trees is locations, which stay in the garbage queue for its delay.
 class DelayedGarbageTest : public TrashMemoryTest {
  protected:
@@ -540,7 +464,7 @@ TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfPurgedTrees) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, kOk), "create_code");
 }
 
-// A known issue: no quota counts the trash, and all these removals have the same credential.
+// A known issue: no quota counts the trash.
 TEST_F(QuotaGarbageTest, QuotaProtectsTheTrashOfOthers) {
   TrashLargeTree("/other", 100);
   for (int count = 0; count < 100; ++count) TrashLargeTree("/team/tree", 8);
