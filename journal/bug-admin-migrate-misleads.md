@@ -19,3 +19,9 @@ may lag. It now asks the destination, with a linearizable read, for the boundari
 directories were not atomic. It now ends with one listing, by the destination, of all boundaries in the subtree that have a fragment elsewhere, and follows those by
 directory id. It fails if its own directory has gone. Repeating until that listing is empty was rejected: it would never end while clients rename
 directories into the subtree. So only the first two listings add ids. `NestedMigrationTest` shows it. It costs at least one more request.
+
+## Deeper levels under constant renames
+
+A tester of the fix, a model, renamed 30 partitions in a loop. The command exited with 0 and left up to three of their nested partitions, because it took new
+boundaries only from its first two listings. It now takes them from each listing that follows an obsolete path (`MovesAllLevelsAlthoughRenamesHideEach`).
+The cost: if directories are both published and renamed without a pause, the command may end with `unavailable` at its timeout.

@@ -13,8 +13,9 @@
 namespace ridgeway {
 namespace {
 
-// A boundary that only a later listing has was renamed into the subtree during the command. Moving
-// those too would never end while clients keep publishing directories there.
+// A boundary that only a later listing has was renamed into the subtree during the command, unless
+// a rename hid it. Moving those too would never end while clients keep publishing directories
+// there.
 constexpr int kDiscoveryRoundCount = 2;
 
 // A node's route table may lack a new partition, so the destination lists the boundaries.
@@ -33,6 +34,7 @@ class NestedMigration {
       request.set_path(std::move(unlisted_paths.back()));
       unlisted_paths.pop_back();
       RIDGEWAY_ASSIGN_OR_RETURN(parent, DescribeDirectory(request));
+      has_obsolete_path_ |= parent.routes().empty();
       for (const std::string& nested_path : parent.boundary_paths()) {
         RIDGEWAY_ASSIGN_OR_RETURN(exists, MigrateDirectory(nested_path));
         if (exists) unlisted_paths.push_back(nested_path);
@@ -56,7 +58,8 @@ class NestedMigration {
                                 "partitions may not have moved",
                                 QuoteText(path)));
     }
-    const bool is_discovery_round = round_count_++ < kDiscoveryRoundCount;
+    const bool is_discovery_round = round_count_++ < kDiscoveryRoundCount || has_obsolete_path_;
+    has_obsolete_path_ = false;
     bool is_complete = true;
     for (const pb::Boundary& boundary : subtree.remote_boundaries()) {
       const EntryId id = boundary.directory_id();
@@ -86,8 +89,10 @@ class NestedMigration {
     request.mutable_migrate()->set_path(path);
     request.mutable_migrate()->set_destination(destination_);
     const Result<pb::ControlReply> reply = send_request_(request);
-    if (reply.code() == ErrorCode::kNotFound || reply.code() == ErrorCode::kNotDirectory)
+    if (reply.code() == ErrorCode::kNotFound || reply.code() == ErrorCode::kNotDirectory) {
+      has_obsolete_path_ = true;
       return false;
+    }
     RIDGEWAY_RETURN_IF_ERROR(reply.status());
     const pb::PartitionChangeReply& change = reply->partition_change();
     max_pause_ms_ = std::max(max_pause_ms_, change.max_write_pause_ms());
@@ -100,6 +105,7 @@ class NestedMigration {
   std::set<EntryId> discovered_ids_;
   std::set<EntryId> migrated_ids_;  // A later move of one of these is not undone.
   int round_count_ = 0;
+  bool has_obsolete_path_ = false;  // Since the last listing. Its descendants are unknown.
   double max_pause_ms_ = 0;
 };
 

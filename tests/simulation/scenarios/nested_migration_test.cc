@@ -57,6 +57,22 @@ TEST_F(NestedMigrationTest, MovesAPartitionThatIsRenamedIntoAListedOne) {
   EXPECT_EQ(CountMigratedPartitions(), 3);
 }
 
+TEST_F(NestedMigrationTest, MovesAllLevelsAlthoughRenamesHideEach) {
+  std::string path = "/data/outer/inner";
+  for (const ShardId shard : {3, 4, 3}) test_.MkdirOnShard(path += "/deeper", shard);
+  std::string outer_path = "/data/outer";
+  int request_count = 0;
+  const auto rename_alternately = [&] {
+    if (++request_count % 2 == 0) return;
+    const std::string source = std::exchange(outer_path, fmt::format("/data/{}", request_count));
+    RenameDirectory(source, outer_path);
+  };
+  EXPECT_EQ(MigrateData(rename_alternately).message(), "");
+  for (const ShardId shard : {3, 4}) {
+    EXPECT_TRUE(test_.FindLeaderState(shard)->name_space.partitions().FindBelow("/data").empty());
+  }
+}
+
 TEST_F(NestedMigrationTest, FailsIfTheRootIsRenamed) {
   EXPECT_EQ(MigrateDataDuringRename("/data", "/renamed").code(), ErrorCode::kNotFound);
 }
