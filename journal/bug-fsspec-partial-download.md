@@ -14,6 +14,9 @@ link or a pipe. A cache with `compression` does not call `get_file`, so its copy
 **Bugs of the first version,** from a tester of the fix, a model. A slow download replaced the copy of a newer write, so it now has three attempts
 to read an unchanged file. `filecache` validated the old copies of a failed `cat`, which are now removed when it records the new version.
 
-**Test.** `test_cache_keeps_no_partial_download`, and the four tests after it.
+**Bugs of the second version,** from another tester, a model. It also removed unchanged copies that other processes were about to open, and it
+checked the version only after the rename.
+
+**Test.** `test_cache_keeps_no_partial_download`, and the tests after it.
 
 **Cost.** Two more lookups for each download. A killed process leaves a file `staging-*` in the cache's directory. With `compression`, fsspec still fills the copy in place.

@@ -13,9 +13,12 @@ thread: a closed encoder completes it, and otherwise the commit raises `EBUSY`.
 several gzip members while their thread was still writing. It also walked the frames of other running threads, which returned freed objects.
 
 **Bugs of the second version,** from the same tester. A closed `TarFile` is cyclic garbage that still references its file, so the commit now runs the
-collector first. A dropped file that a retry had replaced failed the transaction, and is now ignored.
+collector first. A dropped file that a retry had replaced failed the transaction, and is now ignored unless it is complete.
 
-**Test.** `test_transaction_commits_the_compressed_file_of_a_running_thread`, and the five tests after it.
+**Open,** as an expected failure: a result or a traceback that references the file looks like a thread that will write more. Raising `EBUSY`
+there would fail the writer of several gzip members.
+
+**Test.** `test_transaction_commits_the_compressed_file_of_a_running_thread`, and the tests after it.
 
 **Cost.** A file that a running thread drops without `close` now fails the transaction, instead of only causing a warning. A commit with
 another thread's unclosed encoder file takes one full collection.

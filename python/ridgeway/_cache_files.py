@@ -25,6 +25,8 @@ from ridgeway._wrappers import (create_uncommitted_append_error, delegate_method
                                 find_wrapped_ridgeway, list_layers)
 from ridgeway._writers import FileWriter, adapt_codecs, open_writer
 
+_MAX_DOWNLOAD_ATTEMPT_COUNT = 3
+
 
 class _ListedFile(NamedTuple):
     """The attributes of an uncommitted file that simplecache's `ls` and `info` read."""
@@ -180,25 +182,39 @@ def _adapt_check_file(check_file: Callable[..., Any]) -> Callable[..., Any]:
     return find_local_file
 
 
-def download_cached_copy(download_file: Callable[[str], None], local_path: str) -> None:
+def download_cached_copy(download_file: Callable[[str], None],
+                         find_info: Callable[[], dict[str, Any]], local_path: str) -> None:
     """A cache takes any file at `local_path` for a complete copy of the current version."""
     temporary_path = os.path.join(os.path.dirname(local_path), f"staging-{secrets.token_hex(8)}")
     try:
-        download_file(temporary_path)
-        os.replace(temporary_path, local_path)
-    except BaseException:
-        with contextlib.suppress(OSError):
+        for _ in range(_MAX_DOWNLOAD_ATTEMPT_COUNT):
+            former_info = find_info()
+            download_file(temporary_path)
+            if is_current := find_info() in (former_info, {}):
+                break
+        # A concurrent write through the cache may have stored a newer copy.
+        if is_current or not os.path.exists(local_path):
+            os.replace(temporary_path, local_path)
+        else:
             os.remove(temporary_path)
+    except BaseException:
+        for path in (temporary_path, local_path):
+            with contextlib.suppress(OSError):
+                os.remove(path)
         raise
+
+
+def _get_recorded_uid(cache: AbstractFileSystem, path: str) -> str | None:
+    return getattr(cache, "_metadata", cache).cached_files[-1].get(path, {}).get("uid")
 
 
 def _adapt_local_details(make_local_details: Callable[..., str]) -> Callable[..., str]:
     def record_download(cache: AbstractFileSystem, path: str) -> str:
         """filecache records the new version before the download, which validates the old copy."""
-        is_stale = (os.path.exists(CacheEntry(cache, path).get_local_path())
-                    and not cache._check_file(path))
+        former_uid = _get_recorded_uid(cache, path)
         local_path = make_local_details(cache, path)
-        if is_stale:
+        # Another process may be about to open a copy for which this one has no record.
+        if former_uid not in (None, _get_recorded_uid(cache, path)):
             with contextlib.suppress(OSError):
                 os.remove(local_path)
         return local_path

@@ -63,7 +63,7 @@ class PendingFiles:
 
     def _is_superseded(self, file: FileWriter) -> bool:
         last_file = self.list_files(file.path)[-1]
-        return last_file is not file and last_file.is_pending()
+        return last_file is not file and last_file.is_pending() and not file.is_open_after_trailer()
 
     def end_nested_transaction(self, first_file_index: int, commits: bool) -> None:
         self.nested_starts = [(block_count, index) for block_count, index in self.nested_starts

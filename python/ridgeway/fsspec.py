@@ -39,7 +39,6 @@ _IS_LEGACY_FSSPEC = [int(part) for part in re.findall(r"\d+", fsspec.__version__
 _MISSING_PATH_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG)
 
 _MAX_CACHED_STORE_OBJECT_COUNT = 16
-_MAX_DOWNLOAD_ATTEMPT_COUNT = 3
 
 _WILDCARD = re.compile(r"[*?[]")
 
@@ -447,12 +446,8 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         get_file = super().get_file
         if not is_called_by_cache_download():
             return get_file(rpath, lpath, *arguments, **options)
-        # The download may replace the copy that a concurrent write through the cache has stored.
-        for _ in range(_MAX_DOWNLOAD_ATTEMPT_COUNT):
-            former_info = self._find_info(rpath)
-            download_cached_copy(lambda path: get_file(rpath, path, *arguments, **options), lpath)
-            if self._find_info(rpath) in (former_info, {}):
-                break
+        download_cached_copy(lambda path: get_file(rpath, path, *arguments, **options),
+                             lambda: self._find_info(rpath), lpath)
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
         with self.open(path, "xb" if _is_exclusive(mode) else "wb", **options) as file:

@@ -303,6 +303,33 @@ def test_download_does_not_hide_a_concurrent_write(file_system, cache, path):
     assert cache.cat(path) == b"new"
 
 
+@pytest.mark.xfail(not hasattr(cached, "WriteCachedTransaction"), strict=True,
+                   raises=AssertionError, reason="this fsspec does not cache written files")
+def test_last_download_attempt_keeps_a_newer_copy(request):
+    with convert_setup_assertions():
+        file_system, path = map(request.getfixturevalue, ["file_system", "path"])
+    cache = create_cache("simplecache", file_system)
+    read_range = file_system.object_store.read_range
+
+    def read_and_overwrite(*arguments):
+        data = read_range(*arguments)
+        write_contents(cache, path, data + b"1")
+        return data
+
+    with mock.patch.object(file_system.object_store, "read_range", read_and_overwrite):
+        cache.cat(path)
+    assert cache.cat(path) == file_system.cat(path)
+
+
+def test_download_keeps_the_copy_of_a_shared_directory(file_system, path, tmp_path):
+    first, second = (create_cache("filecache", file_system, cache_storage=str(tmp_path / "cache"),
+                                  same_names=True) for _ in range(2))
+    first.cat(path)
+    with mock.patch.object(file_system.object_store, "read_range",
+                           lambda *_: (tmp_path / "cache" / "file").read_bytes()):
+        assert second.cat(path) == b"old"
+
+
 def test_failed_cat_validates_no_old_copy(file_system, path):
     cache = create_cache("filecache", file_system, check_files=True)
     paths = [path, f"{path}-second"]

@@ -18,6 +18,7 @@ from unittest import mock
 import fsspec
 import pytest
 
+from expected_failure import convert_setup_assertions
 from ridgeway.object_store import FsspecObjectStore
 from test_fsspec_writers import file_system, for_each_opener, for_each_wrapper, path
 
@@ -291,6 +292,29 @@ def test_transaction_accepts_the_retry_of_a_dropped_file(file_system, path):
         pool.submit(lambda: file_system.open(path, "wb").write(b"partial")).result()
         pool.submit(file_system.pipe, path, b"new").result()
     assert file_system.cat(path) == b"new"
+
+
+def test_exclusive_create_does_not_replace_the_complete_file_of_a_thread(file_system, directory):
+    path = f"{directory}/file"
+    with pytest.raises(FileExistsError), ThreadPoolExecutor(1) as pool, file_system.transaction:
+        pool.submit(lambda: gzip.open(file_system.open(path, "wb"), "wb").close()).result()
+        file_system.touch(path, truncate=False)
+    assert file_system.cat(path).startswith(b"\x1f\x8b")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commit waits for `close`")
+def test_transaction_commits_an_archive_that_a_result_still_references(request):
+    with convert_setup_assertions():
+        file_system, path = map(request.getfixturevalue, ["file_system", "path"])
+
+    def write_archive():
+        with tarfile.open(fileobj=file_system.open(path, "wb"), mode="w") as archive:
+            archive.add(__file__, "member")
+        return archive
+
+    with ThreadPoolExecutor(1) as pool, file_system.transaction:
+        archive = pool.submit(write_archive).result()
+    assert archive.closed and b"member" in file_system.cat(path)
 
 
 def test_transaction_publishes_no_partial_trailer_of_another_thread(file_system, path):
