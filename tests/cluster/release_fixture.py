@@ -1,6 +1,7 @@
 """Writes the stored data of this release to tests/fixtures/VERSION, and unpacks such a directory.
 
-A fixture holds no key: stored data does not depend on the credentials, so a test issues new ones.
+Stored data does not depend on the credentials, so a test issues new ones. The only keys in a
+fixture are the ticket keys of its discarded cluster.
 """
 
 from __future__ import annotations
