@@ -48,8 +48,19 @@ class DuplicateNodeTest : public ClusterFixture {
     });
   }
 
+  // Node 0 has no link to the copy, so its pin expires and it accepts the original.
+  void StartOriginalWhileCopyIsStalled(Duration stall_duration) {
+    StartOriginals(5);
+    MoveNode();
+    PartitionNodes({0}, {copy_});
+    simulator_.RunFor(2s);
+    simulator_.GetNetwork().StallDelivery(GetMachine(copy_).GetAddress(), stall_duration);
+    cluster_->StartNode(original_);
+    simulator_.RunFor(5s);
+  }
+
   void TearDown() override {
-    EXPECT_LE(cluster_->GetFatalErrors().size(), 1);
+    EXPECT_LE(cluster_->GetFatalErrors().size(), max_exit_count_);
     for (const Status& error : cluster_->GetFatalErrors()) {
       EXPECT_THAT(error.ToString(), HasSubstr("with a copy of this data directory"));
     }
@@ -87,6 +98,7 @@ class DuplicateNodeTest : public ClusterFixture {
 
   size_t original_ = 0;
   size_t copy_ = 0;
+  size_t max_exit_count_ = 1;
 };
 
 TEST_P(DuplicateNodeTest, OriginalOfAMovedNodeExits) {
@@ -158,15 +170,17 @@ TEST_P(DuplicateNodeTest, OriginalExitsWithoutALinkToItsCopy) {
 }
 
 TEST_P(DuplicateNodeTest, PeerWithAnExpiredPinDoesNotStopTheRunningProcess) {
-  StartOriginals(5);
-  MoveNode();
-  PartitionNodes({0}, {copy_});
-  simulator_.RunFor(2s);
-  simulator_.GetNetwork().StallDelivery(GetMachine(copy_).GetAddress(), 100ms);
-  cluster_->StartNode(original_);
-  simulator_.RunFor(5s);
+  StartOriginalWhileCopyIsStalled(100ms);
   EXPECT_FALSE(GetMachine(original_).IsRunning());
   EXPECT_TRUE(GetMachine(copy_).IsRunning());
+}
+
+// A known issue: the original supersedes the copy after 240 ms, and a later echo stops it too.
+TEST_P(DuplicateNodeTest, KnownIssueLateProbeReplyStopsBothProcesses) {
+  max_exit_count_ = 2;
+  StartOriginalWhileCopyIsStalled(600ms);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(GetMachine(original_).IsRunning() || GetMachine(copy_).IsRunning()), "IsRunning");
 }
 
 TEST_P(DuplicateNodeTest, RefusedOriginalDoesNotTrustAVoterThatMissedTheMove) {
