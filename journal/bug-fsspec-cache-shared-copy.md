@@ -19,7 +19,8 @@ transaction would make a `simplecache` rollback discard other threads' direct wr
 **Test.** `test_fsspec_cache_matrix.py` compares 1,089 sequences with a model. `test_fsspec_caches.py` has the single cases.
 
 **Cost.** An append downloads the file even if it is cached, and a transaction keeps a staging file for each write until it ends. Each `write`
-passes through Python code. An open writer no longer pickles.
+passes through Python code. An open writer no longer pickles. A tester of the fix, a model, measured 1.8 s instead of 0.07 s for 500,000 writes of 8 bytes, in one run.
+That tester also saw two new errors in a transaction, which remain: `touch(truncate=False)` after an append, and `r+b` after `touch` through `filecache`.
 
 **Found by the matrix.** With fsspec 2022.11, `DirFileSystem.mv` copies and removes. A transaction deferred only the copy, so its rollback lost
 the file. It now renames. Test: `test_rollback_of_a_wrapper_keeps_a_moved_file`.

@@ -52,7 +52,7 @@ its principal, so a datagram holds only a few, and there are twice as many peer 
 that gap. It also needs a fallback for firewalls that drop a reply from another address. [three-hop.patch](three-hop.patch) is
 the measured prototype, which has neither, and no tests. It applies to the commit "Batch proposals and appends in time on a loaded node".
 
-**The quiet lookup did not get faster.** I guessed that TLS and the flush were much of it. In one session 0.1.0 took 0.47 and 0.47 ms,
+**The quiet lookup did not get faster.** I guessed that TLS and the flush were much of it. In one series of runs 0.1.0 took 0.47 and 0.47 ms,
 datagrams 0.45, three hops 0.40, and no confirmation 0.28. The time seems to go into waking an idle virtual CPU, about 0.09 ms for each hop
 between nodes, so no form reached the goal of 0.25 ms. Polling while a round is in flight was not tried.
 

@@ -129,3 +129,27 @@ The same reviewer then read the changes up to 19c87376.
 | `DuplicateNodeTest` allows two exits | Accepted: only in the expected failure that shows them |
 | bc6c4a6d: `OtherShardStopsAtTheLastKnownLimit` allows five creates instead of two | Looser, like the product. The former case is an expected failure. But **no test checks any more that a new leader enforces the stored limit** |
 | bc6c4a6d: `StagedGarbageTest` gives the staging directory a quota | It adds a case, but **drops the one that first showed the bug** |
+
+## Changes since 19c87376
+
+Another reviewer, a model that wrote none of these changes, read every changed or removed line in `tests/`, `scripts/` and `.ci/` up to 4b86b504.
+`bench/` has none. No change loosens a limit, a workload or a seed.
+
+| Change | Verdict |
+| --- | --- |
+| 989b73f3: `KnownIssuePeerWithAnExpiredPinStopsBothProcesses` is an ordinary test, and left the known issues | Stricter for its stall of 100 ms. But it **hid the rest of the bug:** with stalls of 300 to 1,500 ms, both processes still exit with both seeds *(run)*. `KnownIssueLateProbeReplyStopsBothProcesses` and the README have that case again |
+| 49ff20c0: one test of `test_long_paths.py` replaces a test of the error and an expected failure | Stricter: all partitions must move, and the data is checked |
+| `test_compressing_open_of_a_cache_stores_the_file` no longer accepts `EBUSY` | Stricter |
+| `StagedGarbageTest` runs with and without the nested quota | It restores the case that bc6c4a6d dropped |
+| `MigrationMovesANewNestedPartition` passes a timeout of 10 minutes | It follows a new parameter, with the same assertions |
+| aa31b09d removes `TrashCredentialTest` with its fix | Accepted: `QuotaProtectsTheTrashOfOthers` and the README keep the bug |
+| 4b86b504 makes the test of a reverted fix an expected failure | Accepted: the same limit and workload, and the README lists it |
+| The fixtures of the recovery, replay, trash, authentication and slow sync tests take parameters | Equivalent |
+
+Three new tests depend on real time. None changed its result on a loaded host *(run)*.
+
+| Test | Runs | Weakness |
+| --- | --- | --- |
+| `test_slow_import.py` | 9, six of them together on three cores | A stall of several seconds could exceed the import's timeout of 10 s |
+| `test_known_issues_client_restart.py` | The same; over 6,000 requests failed in each of those six | Any failure of the benchmark without a report skips it |
+| `KnownIssueClientsWithoutUdpEvictEachOther` | 60, four at a time on two cores | None found |
