@@ -12,7 +12,7 @@ The cost: while a node is full, a shard splits at most 25 KiB of prefixes in 4 s
 ## What stays open
 
 A fix let a node's replicas share 8.4% of ignored removals. A tester of the fixes, a model, then saw nodes of 128 MiB with five replicas become full 5 to 12% early, and
-stay so. Probably the buffers of the additional snapshots made the memory account record a lower capacity; that was not traced. The fix was reverted.
+stay so. The fix was reverted on suspicion. That symptom then proved to be older (`bug-nodes-become-full-early.md`), so the fix is worth another try.
 
 No fix was coded for these two.
 

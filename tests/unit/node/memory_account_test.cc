@@ -1,5 +1,6 @@
 #include "node/memory_account.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace ridgeway {
@@ -19,6 +20,15 @@ TEST(MemoryAccountTest, LetsTheStateReuseFreedMemory) {
   EXPECT_FALSE(account.IsExhausted());
   account.Update(860, 720);
   EXPECT_TRUE(account.IsExhausted());
+}
+
+// A known issue: the maximum of the state is reset only below 80%.
+TEST(MemoryAccountTest, KnownIssuePeakOfBuffersLowersTheCapacity) {
+  MemoryAccount account(1000);
+  account.Update(860, 650);
+  ASSERT_TRUE(account.IsExhausted());
+  for (int count = 0; count < 200; ++count) account.Update(810, 650);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(account.IsExhausted()), "IsExhausted");
 }
 
 TEST(MemoryAccountTest, GrowthNearTheLimitStopsEvenASmallerState) {
