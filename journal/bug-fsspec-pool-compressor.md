@@ -15,8 +15,9 @@ several gzip members while their thread was still writing. It also walked the fr
 **Bugs of the second version,** from the same tester. A closed `TarFile` is cyclic garbage that still references its file, so the commit now runs the
 collector first. A dropped file that a retry had replaced failed the transaction, and is now ignored unless it is complete.
 
-**Open,** as an expected failure: a result or a traceback that references the file looks like a thread that will write more. Raising `EBUSY`
-there would fail the writer of several gzip members.
+**A referenced file.** A result or a traceback that references the file looks like a thread that will write more, so the commit still omitted such a file.
+It now raises `EBUSY`, since an error is better than a silent loss. That also fails a thread that is between its encoder's `close` and the file's, outside a
+`with` block of the file. Two tests that expected such a thread to succeed now expect an error for both sides, and the former contents.
 
 **Test.** `test_transaction_commits_the_compressed_file_of_a_running_thread`, and the tests after it.
 

@@ -15,6 +15,7 @@ from typing import NamedTuple
 import fsspec.transaction
 
 from ridgeway._native import get_fork_count
+from ridgeway._wrappers import create_open_file_error
 from ridgeway._writers import FileWriter
 
 
@@ -86,6 +87,9 @@ class PendingFiles:
                         or (sys.getrefcount(file) == internal_reference_count
                             and not self._is_superseded(file))):
                     file.prepare_commit()
+                elif file.is_open_after_trailer():
+                    # Its owner may add another gzip member, or may never close it.
+                    raise create_open_file_error(file.path)
         except BaseException:
             self.complete(commits=False)
             raise

@@ -18,7 +18,6 @@ from unittest import mock
 import fsspec
 import pytest
 
-from expected_failure import convert_setup_assertions
 from ridgeway.object_store import FsspecObjectStore
 from test_fsspec_writers import file_system, for_each_opener, for_each_wrapper, path
 
@@ -254,18 +253,20 @@ def test_transaction_commits_the_compressed_file_of_a_running_thread(file_system
     assert gzip.decompress(file_system.cat(path)) == b"new"
 
 
-def test_transaction_leaves_a_file_open_between_gzip_members_of_another_thread(file_system, path):
+def test_transaction_fails_between_gzip_members_of_another_thread(file_system, path):
     def write_member():
         with gzip.open(file, "wb") as compressor:
             compressor.write(b"row")
 
-    with ThreadPoolExecutor(1) as pool, file_system.transaction:
-        file = pool.submit(file_system.open, path, "wb").result()
-        pool.submit(write_member).result()
+    with pytest.raises(OSError, match="still open"):
+        with ThreadPoolExecutor(1) as pool, file_system.transaction:
+            file = pool.submit(file_system.open, path, "wb").result()
+            pool.submit(write_member).result()
+    with pytest.raises(ValueError, match="closed file"):
+        file.write(b"next member")
+    with pytest.raises(OSError, match="transaction has failed"):
+        file.close()
     assert file_system.cat(path) == b"old"
-    write_member()
-    file.close()
-    assert gzip.decompress(file_system.cat(path)) == b"rowrow"
 
 
 def test_transaction_reports_a_file_that_a_running_thread_has_dropped(file_system, path):
@@ -302,19 +303,16 @@ def test_exclusive_create_does_not_replace_the_complete_file_of_a_thread(file_sy
     assert file_system.cat(path).startswith(b"\x1f\x8b")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commit waits for `close`")
-def test_transaction_commits_an_archive_that_a_result_still_references(request):
-    with convert_setup_assertions():
-        file_system, path = map(request.getfixturevalue, ["file_system", "path"])
-
+def test_transaction_reports_an_archive_that_a_result_still_references(file_system, path):
     def write_archive():
         with tarfile.open(fileobj=file_system.open(path, "wb"), mode="w") as archive:
             archive.add(__file__, "member")
         return archive
 
-    with ThreadPoolExecutor(1) as pool, file_system.transaction:
-        archive = pool.submit(write_archive).result()
-    assert archive.closed and b"member" in file_system.cat(path)
+    with pytest.raises(OSError, match="still open"):
+        with ThreadPoolExecutor(1) as pool, file_system.transaction:
+            archive = pool.submit(write_archive).result()
+    assert archive.closed and file_system.cat(path) == b"old"
 
 
 def test_transaction_publishes_no_partial_trailer_of_another_thread(file_system, path):
@@ -334,13 +332,13 @@ def test_transaction_publishes_no_partial_trailer_of_another_thread(file_system,
         file.close()
 
     with mock.patch("gzip.write32u", wait_and_write_field), ThreadPoolExecutor(1) as pool:
-        with file_system.transaction:
+        with pytest.raises(OSError, match="still open"), file_system.transaction:
             future = pool.submit(write_file)
             barrier.wait()
-        contents = file_system.cat(path)
         barrier.wait()
-        future.result()
-    assert (contents, gzip.decompress(file_system.cat(path))) == (b"old", b"new")
+        with pytest.raises(ValueError, match="closed file"):
+            future.result()
+    assert file_system.cat(path) == b"old"
 
 
 @pytest.mark.parametrize("delegates", [False, True])
