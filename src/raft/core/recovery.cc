@@ -41,6 +41,9 @@ void Recovery::Advance() {
     if (is_complete || (!responders_.empty() && now >= first_reply_time_ + timeout / 2)) {
       return TrustDisk(peers);
     }
+  } else if (has_conflicting_nonmember_ && MayHaveObsoleteVoters()) {
+    // This replica has resumed with former voters. As a leader, it would diverge the current ones.
+    return state_.MarkDiverged();
   } else if (is_complete && !(MayHaveObsoleteVoters() && state_.conditions.awaits_contact)) {
     RIDGEWAY_COVER("raft.recovered_from_all_voters");
     max_term_ = std::max(max_term_, state_.term);
@@ -66,6 +69,9 @@ void Recovery::HandleRecoveryReply(NodeId sender, const Message& reply) {
   // A vote floor from another history would rule out every candidate of this one.
   if (reply.HasFlag(kDiverged) || state_.ConflictsWith(reply.GetCommittedPosition()) ||
       state_.ConflictsWithAny(ReadTermBoundaries(reader))) {
+    has_conflicting_nonmember_ |= !reply.HasFlag(kRecovering) &&
+                                  !IsMember(state_.GetMembership(), sender) &&
+                                  GetIncarnation(reply.term) == GetIncarnation(state_.term);
     return;
   }
   newest_report_.Merge({reply.position, std::move(voters)});

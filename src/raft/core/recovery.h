@@ -46,6 +46,7 @@ class Recovery {
   TimePoint first_reply_time_;
   std::vector<NodeId> responders_;
   bool has_untrusted_responder_ = false;
+  bool has_conflicting_nonmember_ = false;  // Its intact disk has another committed history.
   uint64_t max_term_ = 0;
   KnownPosition newest_report_;
 };

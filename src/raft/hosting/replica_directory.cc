@@ -167,24 +167,35 @@ void ReplicaDirectory::AnswerRecoveryQuery(NodeId sender, const DiskVersion& dis
 
 void ReplicaDirectory::NotifyIfRemoved(NodeId sender, GroupId id) {
   MembershipRecord record;
+  LogPosition change_position;
   if (const HostedReplica* replica = FindReplica(id)) {
-    if (IsMember(replica->GetState().GetMembership(), sender)) return;
-    record = replica->GetState().GetCommittedMembership();
+    const ReplicaState& state = replica->GetState();
+    if (IsMember(state.GetMembership(), sender) || state.HasDiverged()) return;
+    record = state.GetCommittedMembership();
+    change_position = state.log.GetMembershipAt(state.commit_index).position;
   } else if (const auto tombstone = tombstones_.find(id); tombstone != tombstones_.end()) {
     record = tombstone->second.metadata.membership;
+    change_position = record.position;
   }
   if (record.membership.voters.empty() || IsMember(record.membership, sender)) return;
   std::string payload;
   AppendMembershipRecord(record, payload);
-  host_.outbox.Add(sender, {.type = MessageType::kRemoval, .group = id, .payload = payload});
+  host_.outbox.Add(sender, {.type = MessageType::kRemoval,
+                            .group = id,
+                            .position = change_position,
+                            .payload = payload});
 }
 
 void ReplicaDirectory::HandleRemoval(HostedReplica& replica, const Message& removal) {
   ByteReader reader(removal.payload);
   MembershipRecord record = ReadMembershipRecord(reader);
   const ReplicaState& state = replica.GetState();
+  // Such a sender has resumed from an old disk, and has never removed this node.
+  const bool is_from_obsolete_fork =
+      removal.position < state.log.GetMembershipAt(state.commit_index).position &&
+      state.ConflictsWithAny(record.term_boundaries);
   // A newer membership in the local log means that this node may have been added since.
-  if (!reader.ok() || IsMember(record.membership, host_.node) ||
+  if (!reader.ok() || IsMember(record.membership, host_.node) || is_from_obsolete_fork ||
       state.log.GetLatestMembership().position > record.position ||
       !replica.UpdateConsensus().PrepareToDiscardEntries(record)) {
     return;

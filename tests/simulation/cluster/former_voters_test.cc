@@ -112,6 +112,22 @@ TEST_P(FormerVotersTest, CopiesThatResumeSkipTheForgottenTerms) {
   EXPECT_GT(get_term(), forgotten_term);
 }
 
+// The copy's term is the highest, and its membership lacks the node that asks for its vote.
+TEST_P(FormerVotersTest, ResumedCopyRemovesNoCurrentVoter) {
+  GrowCluster(1, 2);
+  for (const size_t index : {1, 2}) cluster_->GetMachine(index).Kill();
+  StartFromBackups();
+  ASSERT_TRUE(WaitForFormerMembership());
+  for (const size_t index : {1, 2}) {
+    // The longer interval outlasts the copy's second recovery.
+    simulator_.RunFor(GetParam() % 2 == 0 ? 2s : 10s);
+    cluster_->StartNode(index);
+  }
+  simulator_.RunFor(10s);
+  cluster_->GetMachine(0).Kill();
+  ExpectFilledDirectory("/data");
+}
+
 // The copies get the same messages as a whole cluster that has moved to new disks.
 TEST_P(FormerVotersTest, KnownIssueCopiesResumeDuringAPartition) {
   GrowCluster(3, 3);
