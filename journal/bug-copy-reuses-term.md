@@ -10,9 +10,19 @@ three had stored, and `status` had no warning. 3 of 3 runs. In the controller's 
 **Fix.** A voter that ends its recovery without a leader, either alone or beside another copy, stores a term that is derived from the wall time. In the tester's case the
 restored node now diverges, `status` reports it, and the other two keep serving their history.
 
+**A regression,** found by a tester of the fix, a model. If the current voters started one by one, the copy's high term made them diverge, and clients read the
+old data. There were three paths, and each showed only after the previous one was closed:
+
+1. The copy answered a pre-vote with a removal, whose position was its commit position. A removal now also has the position of its membership.
+2. After it had met its witness, the copy recovered alone again, and added the witness as a learner. It now diverges itself.
+3. Of three copies on one host, only one heard from the witness, and the others resumed. Asking the witness only beside another old disk passed
+   40 simulated seeds, but failed 8 of 15 runs of real nodes. Every such recovery now asks the witness, and waits up to a second: 12 of 12 passed.
+
+`ResumedCopyRemovesNoCurrentVoter` and `ResumedCopiesOfOneHostYieldToTheirWitness` fail without these changes. No test shows the need for the wait.
+
 **Still open.** Block-level rollbacks of all voters skip no term (bug-former-voters-resume.md). A skip at each restart was not tried: the higher term would let
 such a group depose the current leader, even if it has taken no write.
 
 **Test.** `CopiesThatResumeSkipTheForgottenTerms`.
 
-**Cost.** Such a copy diverges even if it took no write.
+**Cost.** Such a copy diverges even if it took no write. Copies that have served alone for a long time stop when one witness returns, until the operator chooses a history.

@@ -222,9 +222,9 @@ void Consensus::StepDown() {
   UpdateLeader();
 }
 
-void Consensus::RestartRecovery() {
+void Consensus::RestartRecovery(NodeId witness) {
   StepDown();
-  recovery_.emplace(state_);
+  recovery_.emplace(state_, witness);
 }
 
 bool Consensus::PrepareToDiscardEntries(const MembershipRecord& history) {

@@ -77,7 +77,7 @@ class Consensus {
   void StepDown();
 
   // Starts recovery anew after the disk epoch has changed.
-  void RestartRecovery();
+  void RestartRecovery(NodeId witness = kNoNode);
 
   // See ReplicaState for these two. The replica also diverges if `history`, which is to replace its
   // entries, contradicts them.

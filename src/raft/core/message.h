@@ -40,7 +40,9 @@ enum class MessageType : uint8_t {
   // The sender's term boundaries follow them. With kRecovering, its disk may be old too.
   kRecoveryReply = 10,
   kMembershipQuery = 11,
-  kRemoval = 12,  // `payload` is a committed MembershipRecord without the receiver.
+  // `payload` is a committed MembershipRecord without the receiver. `position` is that of the entry
+  // or snapshot from which the sender has that membership.
+  kRemoval = 12,
   // `nonce` names the transfer; `payload` is block `sequence`, of which 0 is the header. With
   // kReplyRequested, it is probe number `index`, and has no payload. `commit_index` is the size of
   // the

@@ -22,8 +22,9 @@ uint64_t ChooseLastSkippedTerm(uint64_t term, Environment& environment) {
 
 }  // namespace
 
-Recovery::Recovery(ReplicaState& state)
+Recovery::Recovery(ReplicaState& state, NodeId witness)
     : state_(state),
+      witness_(witness),
       nonce_(state.environment.GenerateRandom()),
       start_time_(state.environment.Now()) {
   state_.is_recovering = !IsBugInjected("vote_from_old_disk");
@@ -37,14 +38,18 @@ void Recovery::Advance() {
   const bool is_complete = !peers.empty() && std::ranges::all_of(peers, [&](NodeId peer) {
     return peer == state_.self || ContainsNode(responders_, peer);
   });
+  // The witness need not be a voter, so the group must not depend on it.
+  const bool awaits_witness = witness_ != kNoNode && !ContainsNode(responders_, witness_) &&
+                              now < start_time_ + 4 * timeout;
   if (state_.IsDiskTrusted()) {
     if (is_complete || (!responders_.empty() && now >= first_reply_time_ + timeout / 2)) {
       return TrustDisk(peers);
     }
-  } else if (has_conflicting_nonmember_ && MayHaveObsoleteVoters()) {
+  } else if (has_conflicting_nonmember_ && (witness_ != kNoNode || MayHaveObsoleteVoters())) {
     // This replica has resumed with former voters. As a leader, it would diverge the current ones.
     return state_.MarkDiverged();
-  } else if (is_complete && !(MayHaveObsoleteVoters() && state_.conditions.awaits_contact)) {
+  } else if (is_complete && !awaits_witness &&
+             !(MayHaveObsoleteVoters() && state_.conditions.awaits_contact)) {
     RIDGEWAY_COVER("raft.recovered_from_all_voters");
     max_term_ = std::max(max_term_, state_.term);
     // All responders may have forgotten the same terms; see TrustDisk.
@@ -120,6 +125,7 @@ void Recovery::SendQueries() {
   next_query_time_ = now + state_.options.tick_interval;
   std::vector<NodeId> peers = ListRequiredPeers();
   if (state_.last_contact != kNoNode) InsertNode(peers, state_.last_contact);
+  if (witness_ != kNoNode && !state_.IsDiskTrusted()) InsertNode(peers, witness_);
   Message query{.type = MessageType::kRecoveryQuery,
                 .flags = GetFlagIf(!state_.IsDiskTrusted(), kRecovering),
                 .nonce = nonce_};

@@ -19,7 +19,8 @@ namespace ridgeway::raft {
 // The bounds become GroupMetadata::abstention_term and vote_floor.
 class Recovery {
  public:
-  explicit Recovery(ReplicaState& state);
+  // `witness` is the node that has shown the disk to be old, if any.
+  explicit Recovery(ReplicaState& state, NodeId witness = kNoNode);
 
   uint64_t GetNonce() const { return nonce_; }
   TimePoint GetDeadline() const { return next_query_time_; }
@@ -40,6 +41,7 @@ class Recovery {
   void Finish(uint64_t abstention_term, const KnownPosition& vote_floor);
 
   ReplicaState& state_;
+  const NodeId witness_;
   const uint64_t nonce_;
   const TimePoint start_time_;
   TimePoint next_query_time_;

@@ -81,7 +81,8 @@ void EvidenceExchange::RecoverReplicas(NodeId witness) {
   host_.remaining_contact_tick_count = HostContext::kContactTickCount;
   spdlog::warn("event=old_disk_detected node={} witness={} action=[recovering every replica]",
                host_.node, witness);
-  for (auto& [id, replica] : directory_.GetReplicas()) replica.UpdateConsensus().RestartRecovery();
+  for (auto& [id, replica] : directory_.GetReplicas())
+    replica.UpdateConsensus().RestartRecovery(witness);
 }
 
 bool EvidenceExchange::AdoptEvidence(NodeId witness, std::string_view evidence) {
@@ -91,7 +92,7 @@ bool EvidenceExchange::AdoptEvidence(NodeId witness, std::string_view evidence) 
   if (!is_delayed && host_.rollback_detector.SupersedeBoots(evidence)) {
     // The peers that have replied so far may still count the superseded boots.
     for (auto& [id, replica] : directory_.GetReplicas()) {
-      if (replica.GetState().is_recovering) replica.UpdateConsensus().RestartRecovery();
+      if (replica.GetState().is_recovering) replica.UpdateConsensus().RestartRecovery(witness);
     }
   }
   if (!evidence.empty() && host_.rollback_detector.HasResumedWithout(witness)) {

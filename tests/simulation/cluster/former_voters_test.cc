@@ -128,6 +128,21 @@ TEST_P(FormerVotersTest, ResumedCopyRemovesNoCurrentVoter) {
   ExpectFilledDirectory("/data");
 }
 
+// The current voters contact only the one copy that is still a voter.
+TEST_P(FormerVotersTest, ResumedCopiesOfOneHostYieldToTheirWitness) {
+  GrowCluster(3, 2);
+  for (const size_t index : {3, 4}) cluster_->GetMachine(index).Kill();
+  StartFromBackups();
+  ASSERT_TRUE(WaitForFormerMembership());
+  for (const size_t index : {3, 4}) {
+    simulator_.RunFor(GetParam() % 2 == 0 ? 2s : 10s);
+    cluster_->StartNode(index);
+  }
+  simulator_.RunFor(10s);
+  for (const size_t index : {0, 1, 2}) cluster_->GetMachine(index).Kill();
+  ExpectFilledDirectory("/data");
+}
+
 // The copies get the same messages as a whole cluster that has moved to new disks.
 TEST_P(FormerVotersTest, KnownIssueCopiesResumeDuringAPartition) {
   GrowCluster(3, 3);
