@@ -5,14 +5,15 @@ Found by a developer, a model, who listed all uses in `memory-bounds.md`. Each n
 | Use | How it showed | Fix | Test |
 | --- | --- | --- | --- |
 | The routes of a hot split | 32 fragments of a path of 3,765 bytes moved on nodes that had no memory for their prefixes | The split reserves them like `admin split`, or `status` says why it cannot. A retry reserves only new fragments | `HotSplitReservesTheMemoryOfItsRoutes` |
-| The snapshots that a restart loads | Each replica ignored a removal of up to 2.8% of the limit. With five replicas, the snapshots held 11% more than the states, which may take 91% | Reverted; see below | `KnownIssueSmallRemovalsOnAllShardsStayInTheSnapshots` |
+| The snapshots that a restart loads | Each replica ignored a removal of up to 2.8% of the limit. With five replicas, the snapshots held 11% more than the states, which may take 91% | A node's replicas share 8.4% | `SmallRemovalsOnAllShardsLeaveLittleInTheSnapshots` |
 
-The cost: while a node is full, a shard splits at most 25 KiB of prefixes in 4 s, shared with its renames.
+The costs: while a node is full, a shard splits at most 25 KiB of prefixes in 4 s, shared with its renames. Nodes with over three replicas, the controller's
+included, write more snapshots after removals.
 
 ## What stays open
 
 A fix let a node's replicas share 8.4% of ignored removals. A tester of the fixes, a model, then saw nodes of 128 MiB with five replicas become full 5 to 12% early, and
-stay so. The fix was reverted on suspicion. That symptom then proved to be older (`bug-nodes-become-full-early.md`), so the fix is worth another try.
+stay so. The fix was reverted on suspicion. That symptom then proved to be older (`bug-nodes-become-full-early.md`), so the fix was restored.
 
 No fix was coded for these two.
 

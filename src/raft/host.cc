@@ -71,6 +71,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   void ScheduleAppends(GroupId group) override { pacer_.AddAppends(group); }
   void SkipAppendDelay() override { pacer_.SkipAppendDelay(); }
   size_t CountGroupsLedWith(NodeId peer) const override;
+  size_t CountReplicas() const override { return directory_.GetReplicas().size(); }
   uint64_t GetReservedStateBytes() const override;
   void Fail(const Status& error) override;
   void OnLogDurable(GroupId group, LogSequence sequence) override;

@@ -33,6 +33,8 @@ class HostContext {
   // See Environment::CountGroupsLedWith.
   virtual size_t CountGroupsLedWith(NodeId peer) const = 0;
 
+  virtual size_t CountReplicas() const = 0;
+
   // The sum of ReplicaSnapshots::GetReservedBytes.
   virtual uint64_t GetReservedStateBytes() const = 0;
 

@@ -106,7 +106,10 @@ ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) con
 
 uint64_t ReplicaSnapshots::GetReplayExcessBytes() const {
   const uint64_t excess_bytes = peak_state_bytes_ - std::min(peak_state_bytes_, GetStateBytes());
-  return HasState() && excess_bytes > host_.options.max_state_bytes / 32 ? excess_bytes : 0;
+  // All replicas together may ignore 3/32 of `max_state_bytes`, which fits above a full node.
+  const uint64_t ignored_bytes =
+      host_.options.max_state_bytes / 32 * 3 / std::max<size_t>(host_.CountReplicas(), 3);
+  return HasState() && excess_bytes > ignored_bytes ? excess_bytes : 0;
 }
 
 double ReplicaSnapshots::GetLogFillRatio(double allowed_bytes) const {

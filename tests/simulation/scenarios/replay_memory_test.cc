@@ -164,8 +164,7 @@ class FiveReplicaReplayTest : public ReplayMemoryTest {
 };
 
 // Writes may take a node to 91%, so its snapshots may hold at most 9% more than its states.
-// A known issue: each replica ignores a removal of up to 2.8%.
-TEST_F(FiveReplicaReplayTest, KnownIssueSmallRemovalsOnAllShardsStayInTheSnapshots) {
+TEST_F(FiveReplicaReplayTest, SmallRemovalsOnAllShardsLeaveLittleInTheSnapshots) {
   max_state_bytes = kLimitBytes / 10 * 9;
   RestartNodes();
   ASSERT_TRUE(test_.cluster().WaitUntilSettled());
@@ -181,7 +180,6 @@ TEST_F(FiveReplicaReplayTest, KnownIssueSmallRemovalsOnAllShardsStayInTheSnapsho
       test_.simulator().RunFor(5s);
     }
   }
-  uint64_t max_snapshot_bytes = 0;
   for (size_t index = 0; index < Scenario::kShardCount; ++index) {
     FileSystem& file_system = test_.cluster().GetMachine(index).GetProcess()->GetFileSystem();
     uint64_t snapshot_bytes = 0;
@@ -191,10 +189,8 @@ TEST_F(FiveReplicaReplayTest, KnownIssueSmallRemovalsOnAllShardsStayInTheSnapsho
       if (file.ok()) snapshot_bytes += *(*file)->GetSize();
     }
     EXPECT_GT(snapshot_bytes, 0);
-    max_snapshot_bytes = std::max(max_snapshot_bytes, snapshot_bytes);
+    EXPECT_LT(snapshot_bytes, kLimitBytes * 9 / 100);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_snapshot_bytes, kLimitBytes * 9 / 100),
-                          "max_snapshot_bytes");
 }
 
 // A known issue: a restart loads each stored snapshot, whatever the limit is.
