@@ -14,4 +14,5 @@ the delivery, so a delete of either file freed the data of the other.
 **Test.** `test_shared_location_is_found_after_the_recovered_file_has_moved`. No test has enough locations for a second pass.
 
 **Cost.** One more walk of the namespace for each 134 million locations, while the shards serve. With the queue on, files that shared a location before the
-loss, on any shard, now keep the delivery suspended too.
+loss, on any shard, now keep the delivery suspended too. With it off, each gets a warning: a tester of the fix, a model, measured 668 MiB for 580,000 such files.
+We kept that, since the operator needs all paths.

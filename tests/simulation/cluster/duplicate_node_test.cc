@@ -241,6 +241,15 @@ TEST_P(DuplicateNodeTest, KnownIssueBlockLevelCloneStartsDuringAPartition) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(majority_count, 1), "majority_count");
 }
 
+// A known issue: the copy gets the messages of a node that has moved.
+TEST_P(DuplicateNodeTest, KnownIssueOnlyVoterAndItsCopyBothServe) {
+  StartOriginals(1);
+  PartitionNodes({original_}, {copy_});
+  StartCopy();
+  const int majority_count = CountMajorities({original_}, {copy_});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(majority_count, 1), "majority_count");
+}
+
 TEST_P(DuplicateNodeTest, DelayedMessagesStopNoNodeThatMovesBackAndForth) {
   StartOriginals(3);
   simulator_.GetNetwork().GetConditions().long_delay_probability = 0.1;
