@@ -20,7 +20,12 @@ old data. There were three paths, and each showed only after the previous one wa
 
 `ResumedCopyRemovesNoCurrentVoter` and `ResumedCopiesOfOneHostYieldToTheirWitness` fail without these changes. No test shows the need for the wait.
 
-**Still open.** Block-level rollbacks of all voters skip no term (bug-former-voters-resume.md). A skip at each restart was not tried: the higher term would let
+A further tester, a model, found that this also diverged current voters, if their witness had itself diverged or had been replaced after the fork. Such a witness
+no longer counts (`ReplacedWitnessDivergesNoVoter`).
+
+**Still open.** That tester also showed that the current voters still diverge if the first witness has no replica of the group, or if the copy has
+compacted its log. `KnownIssueCopiesResumeDuringAPartition` shows only the resumption that precedes both.
+Block-level rollbacks of all voters skip no term (bug-former-voters-resume.md). A skip at each restart was not tried: the higher term would let
 such a group depose the current leader, even if it has taken no write.
 
 **Test.** `CopiesThatResumeSkipTheForgottenTerms`.

@@ -20,3 +20,6 @@ checked the version only after the rename.
 **Test.** `test_cache_keeps_no_partial_download`, and the tests after it.
 
 **Cost.** Two more lookups for each download. A killed process leaves a file `staging-*` in the cache's directory. With `compression`, fsspec still fills the copy in place.
+
+**Open,** found by a third tester, a model, and caused by the third version: a copy that only another instance has recorded is kept, so a failed `cat` validates it.
+Removing it was the worse bug of the second version. `test_failed_cat_validates_no_old_copy_of_a_shared_directory` is expected to fail.

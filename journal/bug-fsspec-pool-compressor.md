@@ -17,7 +17,8 @@ collector first. A dropped file that a retry had replaced failed the transaction
 
 **A referenced file.** A result or a traceback that references the file looks like a thread that will write more, so the commit still omitted such a file.
 It now raises `EBUSY`, since an error is better than a silent loss. That also fails a thread that is between its encoder's `close` and the file's, outside a
-`with` block of the file. Two tests that expected such a thread to succeed now expect an error for both sides, and the former contents.
+`with` block of the file. Two tests that expected such a thread to succeed now expect an error for both sides, and the former contents. A tester, a model, judged that
+this hides no loss, and found that a task's retry cannot save the transaction while the failed attempt's future is referenced.
 
 **Test.** `test_transaction_commits_the_compressed_file_of_a_running_thread`, and the tests after it.
 

@@ -49,3 +49,7 @@ enabled has the disk of a cluster without a queue. Only a refusal of every recov
 off the refusals that rest on evidence. The second case alone needs a refusal only after a restart of all survivors, but also in every cluster that
 never had a queue, whose documented procedure would then fail. That was not built. The expected failures are
 `RecoveryAfterReplacementTest.KnownIssueSurvivorThatWasCutOffRestoresAFreedFile` and `ReplacedSurvivorTest.KnownIssueSurvivorWithoutGarbageSettingsRestoresAFreedFile`.
+
+**An effect on an earlier reproducer.** The case in which `restore` left locations queued after a recovery now stops in its set-up, because its only survivor was down
+when the controller was lost. A tester, a model that did not write the refusal, confirmed that it is right. With `--accept-freed-data`, that case delivered none of 100 live
+locations in three runs; 95d95ac delivers all.

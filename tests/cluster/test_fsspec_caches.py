@@ -342,6 +342,22 @@ def test_failed_cat_validates_no_old_copy(file_system, path):
     assert cache.cat(paths) == dict.fromkeys(paths, b"new")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unrecorded copies are kept")
+def test_failed_cat_validates_no_old_copy_of_a_shared_directory(request, tmp_path):
+    with convert_setup_assertions():
+        file_system, path = map(request.getfixturevalue, ["file_system", "path"])
+    first, second = (create_cache("filecache", file_system, check_files=True,
+                                  cache_storage=str(tmp_path / "cache")) for _ in range(2))
+    paths = [path, f"{path}-second"]
+    file_system.pipe(paths[1], b"old")
+    first.cat(paths)
+    file_system.pipe(dict.fromkeys(paths, b"new"))
+    with mock.patch.object(file_system.object_store, "read_range", side_effect=TimeoutError):
+        with pytest.raises(TimeoutError):
+            second.cat(paths)
+    assert second.cat(paths) == dict.fromkeys(paths, b"new")
+
+
 @pytest.mark.skipif(hasattr(cached, "WriteCachedTransaction"),
                     reason="this fsspec keeps open files in the cache's directory")
 def test_clear_cache_keeps_an_open_writer(file_system, cache, path):

@@ -38,6 +38,7 @@ enum class MessageType : uint8_t {
   // Echoes `nonce`. `position` and the nodes in `payload` are the sender's newest KnownPosition.
   // Between hosts, the payload of a kDiskEvidence precedes the nodes, with a length prefix.
   // The sender's term boundaries follow them. With kRecovering, its disk may be old too.
+  // With kRejected, the sender itself has diverged.
   kRecoveryReply = 10,
   kMembershipQuery = 11,
   // `payload` is a committed MembershipRecord without the receiver. `position` is that of the entry

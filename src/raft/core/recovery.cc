@@ -74,9 +74,12 @@ void Recovery::HandleRecoveryReply(NodeId sender, const Message& reply) {
   // A vote floor from another history would rule out every candidate of this one.
   if (reply.HasFlag(kDiverged) || state_.ConflictsWith(reply.GetCommittedPosition()) ||
       state_.ConflictsWithAny(ReadTermBoundaries(reader))) {
-    has_conflicting_nonmember_ |= !reply.HasFlag(kRecovering) &&
-                                  !IsMember(state_.GetMembership(), sender) &&
-                                  GetIncarnation(reply.term) == GetIncarnation(state_.term);
+    // A membership from after the fork has a skipped term, and has removed `sender` on purpose.
+    has_conflicting_nonmember_ |=
+        !reply.HasFlag(kRecovering) && !reply.HasFlag(kRejected) &&
+        !IsMember(state_.GetMembership(), sender) &&
+        state_.log.GetLatestMembership().position < reply.GetCommittedPosition() &&
+        GetIncarnation(reply.term) == GetIncarnation(state_.term);
     return;
   }
   newest_report_.Merge({reply.position, std::move(voters)});

@@ -142,7 +142,7 @@ void ReplicaDirectory::AnswerRecoveryQuery(NodeId sender, const DiskVersion& dis
   if (replica != nullptr) {
     const ReplicaState& state = replica->GetState();
     reply.flags =
-        GetFlagIf(!state.IsDiskTrusted(), kRecovering) |
+        GetFlagIf(!state.IsDiskTrusted(), kRecovering) | GetFlagIf(state.HasDiverged(), kRejected) |
         GetFlagIf(state.HasDiverged() || state.ConflictsWith(query.GetCommittedPosition()),
                   kDiverged);
     reply.term = state.term;

@@ -52,6 +52,19 @@ class FormerVotersTest : public ClusterFixture {
     return simulator_.RunUntil(has_former_leader, 10s);
   }
 
+  void StartCopiesBeforeAddedNodes() {
+    const std::vector<size_t> added_indexes = {backups_.size(), backups_.size() + 1};
+    for (const size_t index : added_indexes) cluster_->GetMachine(index).Kill();
+    StartFromBackups();
+    ASSERT_TRUE(WaitForFormerMembership());
+    for (const size_t index : added_indexes) {
+      // The longer interval outlasts the second recovery of the copies.
+      simulator_.RunFor(GetParam() % 2 == 0 ? 2s : 10s);
+      cluster_->StartNode(index);
+    }
+    simulator_.RunFor(10s);
+  }
+
   void ExpectRestoredNodesToRejoin() {
     StartFromBackups();
     ASSERT_FALSE(WaitForFormerMembership());
@@ -115,15 +128,7 @@ TEST_P(FormerVotersTest, CopiesThatResumeSkipTheForgottenTerms) {
 // The copy's term is the highest, and its membership lacks the node that asks for its vote.
 TEST_P(FormerVotersTest, ResumedCopyRemovesNoCurrentVoter) {
   GrowCluster(1, 2);
-  for (const size_t index : {1, 2}) cluster_->GetMachine(index).Kill();
-  StartFromBackups();
-  ASSERT_TRUE(WaitForFormerMembership());
-  for (const size_t index : {1, 2}) {
-    // The longer interval outlasts the copy's second recovery.
-    simulator_.RunFor(GetParam() % 2 == 0 ? 2s : 10s);
-    cluster_->StartNode(index);
-  }
-  simulator_.RunFor(10s);
+  StartCopiesBeforeAddedNodes();
   cluster_->GetMachine(0).Kill();
   ExpectFilledDirectory("/data");
 }
@@ -131,14 +136,7 @@ TEST_P(FormerVotersTest, ResumedCopyRemovesNoCurrentVoter) {
 // The current voters contact only the one copy that is still a voter.
 TEST_P(FormerVotersTest, ResumedCopiesOfOneHostYieldToTheirWitness) {
   GrowCluster(3, 2);
-  for (const size_t index : {3, 4}) cluster_->GetMachine(index).Kill();
-  StartFromBackups();
-  ASSERT_TRUE(WaitForFormerMembership());
-  for (const size_t index : {3, 4}) {
-    simulator_.RunFor(GetParam() % 2 == 0 ? 2s : 10s);
-    cluster_->StartNode(index);
-  }
-  simulator_.RunFor(10s);
+  StartCopiesBeforeAddedNodes();
   for (const size_t index : {0, 1, 2}) cluster_->GetMachine(index).Kill();
   ExpectFilledDirectory("/data");
 }

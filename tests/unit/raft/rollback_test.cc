@@ -346,6 +346,18 @@ TEST_F(UnwitnessedRollbackTest, WitnessRefusesItsRemoval) {
   ExpectWitnessToKeepItsLog();
 }
 
+TEST_F(UnwitnessedRollbackTest, ReplacedWitnessDivergesNoVoter) {
+  ForkHistory(5, 5);
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {2, 3, 4}));
+  RunFor(1s);
+  // No leader ends the recovery of node 2 before the witness replies.
+  for (const NodeId node : {3, 4}) cluster.GetMachine(node).Kill();
+  RestartWitness();
+  const GroupStatus status = cluster.GetStatus(2, kGroup);
+  ASSERT_TRUE(status.has_resumed_from_old_disk);
+  EXPECT_FALSE(status.has_diverged);
+}
+
 TEST_F(UnwitnessedRollbackTest, ReplacedWitnessKeepsItsLogAfterTheOldDiskHasRestarted) {
   ForkHistory(5, 5);
   ASSERT_TRUE(cluster.ChangeVoters(kGroup, {2, 3, 4}));
