@@ -57,3 +57,24 @@ command lost the percentiles.
 
 The median CPU time rose by 4%, and was higher in all three pairs. Neither that
 nor the stall of 223 ms is traced.
+
+## Release 0.2.0
+
+The first method, with 95d95ac and df54d801, on 2027-01-09. No run had a wrong
+answer or a failed call.
+
+| Each run, in order | 95d95ac | df54d801 |
+| --- | --- | --- |
+| CPU per operation, µs | 26.9, 27.4, 27.3 | 27.3, 27.8, 27.8 |
+| CPU time of the host, s | 826, 826, 821 | 832, 834, 834 |
+| Lookup p50, ms | 0.85, 0.86, 0.86 | 0.91, 0.90, 0.90 |
+| Lookup p99, ms | 2.7, 2.3, 2.4 | 2.9, 3.1, 3.2 |
+| Lookup p99.9, ms | 5.9, 12.2, 5.8 | 6.5, 15.6, 21.9 |
+| Write p99, ms | 13.0, 11.1, 9.2 | 11.1, 9.6, 9.7 |
+
+All fixes together cost 1.7% of the CPU time per operation. CPU steal voided every
+window of both commits, but each lookup percentile was higher with the fixes in all
+three pairs. That is not traced.
+
+A set with d14736b3 had much more steal: 25 to 27 µs per operation before the fixes
+and 26 to 28 after, with a lookup p99 of 18 to 700 ms before and 587 to 1,275 after.
