@@ -14,6 +14,13 @@ from local_cluster import LocalCluster, get_program_path, wait_until
 FILE_COUNT = 200
 
 
+def wait_until_maps_are_stored(cluster: LocalCluster, output_directory: Path) -> None:
+    """A node stores its cluster map after a delay, but before it confirms a revocation."""
+    config_path = cluster.issue_config(output_directory, "unused", "--write", "/",
+                                       "--seed", f"127.0.0.1:{cluster.get_node_port(1)}")
+    cluster.run("credentials", "revoke", config_path.with_suffix(".pem"), "--timeout", 60)
+
+
 def remove_nodes_and_start_others(cluster: LocalCluster, node_numbers: list[int]) -> None:
     """Moves the nodes' directories away, so that `cluster start` does not start them."""
     cluster.stop_nodes(*node_numbers)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from disaster import remove_nodes_and_start_others
+from disaster import remove_nodes_and_start_others, wait_until_maps_are_stored
 from expected_failure import convert_setup_assertions
 from local_cluster import run_program
 
@@ -14,6 +14,7 @@ def test_revocation_that_only_lost_nodes_knew_stays(create_cluster, tmp_path):
         config_path = cluster.issue_config(tmp_path, "leaked", "--write", "/",
                                            "--seed", f"127.0.0.1:{cluster.get_node_port(3)}")
         cluster.run("admin", "check")
+        wait_until_maps_are_stored(cluster, tmp_path)
         cluster.stop_nodes(3)
         cluster.run("credentials", "revoke", config_path.with_suffix(".pem"), "--timeout", 60)
         remove_nodes_and_start_others(cluster, [1, 2])

@@ -2,10 +2,10 @@
 
 import ridgeway
 
-from disaster import Disaster, remove_nodes_and_start_others
+from disaster import Disaster, remove_nodes_and_start_others, wait_until_maps_are_stored
 
 
-def test_report_names_the_trash_of_a_shard_without_directories(create_cluster):
+def test_report_names_the_trash_of_a_shard_without_directories(create_cluster, tmp_path):
     cluster = create_cluster()
     cluster.run("admin", "balancer", "off")
     with ridgeway.Client(cluster.config_path, timeout=60) as client:
@@ -14,6 +14,7 @@ def test_report_names_the_trash_of_a_shard_without_directories(create_cluster):
         cluster.run("admin", "migrate", "/data", "--to", 2)
         client.remove_tree("/data")
     cluster.run("admin", "check")
+    wait_until_maps_are_stored(cluster, tmp_path)
     cluster.stop_nodes(3)
     remove_nodes_and_start_others(cluster, [1, 2])
     output = cluster.run("admin", "recover-shard", 0, 1, 2, 3, "--accept-data-loss").stdout
