@@ -11,6 +11,7 @@ from local_cluster import is_process_running
     "rm -r /missing", "rmdir /missing",
     "admin migrate /missing --to 1", "admin split /missing --fragments 1", "admin merge /missing",
     "admin drain 99", "admin drain --cancel 99", "admin drain --no-wait 1 99", "admin remove 99",
+    "garbage resume recover-shards", "garbage resume restore-00000000-00000000",
     "credentials revoke --serial 0", "credentials revoke --serial 12345",
     f"credentials revoke --serial {int(float(2**62 + 12345))}",
     f"credentials revoke --serial {2**64 - 1}",

@@ -81,7 +81,18 @@ Status RunDisable(Session& session, const GarbageArguments& arguments) {
   return RunStatus(session, arguments);
 }
 
+Status CheckSuspensionExists(Session& session, const std::string& reason) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  const std::set<std::string> suspensions = GarbageSummary(queues).suspensions;
+  if (suspensions.contains(QuoteIfNeeded(reason))) return Status();
+  return Status(
+      ErrorCode::kNotFound,
+      fmt::format("no shard has the suspension {}; current suspensions: {}", QuoteExcerpt(reason),
+                  suspensions.empty() ? "none" : fmt::to_string(fmt::join(suspensions, ", "))));
+}
+
 Status RunResume(Session& session, const GarbageArguments& arguments) {
+  RIDGEWAY_RETURN_IF_ERROR(CheckSuspensionExists(session, arguments.reason));
   RIDGEWAY_RETURN_IF_ERROR(ResumeAfterInterruption(session, arguments.reason));
   return RunStatus(session, arguments);
 }
