@@ -21,8 +21,8 @@ class AsyncBackend : public Backend {
  public:
   explicit AsyncBackend(Config& config)
       : context_(GetValueOrRaise(ClientContext::Create())),
-        client_(GetValueOrRaise(OpenWithoutGil([&, credentials = config.ReloadCredentials()] {
-          return context_->impl().OpenClient(config.settings, credentials, CheckSignals);
+        client_(GetValueOrRaise(OpenWithoutGil([&] {
+          return context_->impl().OpenClient(config.settings, config.credential_file, CheckSignals);
         }))),
         descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
     if (descriptor_ < 0) {

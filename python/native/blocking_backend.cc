@@ -11,8 +11,8 @@ namespace {
 class BlockingBackend : public Backend {
  public:
   explicit BlockingBackend(Config& config)
-      : driver_(GetValueOrRaise(OpenWithoutGil([&, credentials = config.ReloadCredentials()] {
-          return BlockingDriver::Open(config.settings, credentials, CheckSignals);
+      : driver_(GetValueOrRaise(OpenWithoutGil([&] {
+          return BlockingDriver::Open(config.settings, config.credential_file, CheckSignals);
         }))) {
     driver_->RunExclusively(
         [this](AsyncClient& client) { SetTransport(client.core().dispatcher().transport()); });

@@ -1,24 +1,17 @@
 #pragma once
 
-#include <optional>
+#include <memory>
 
-#include "native/conversion.h"
 #include "ridgeway/client_config.h"
-#include "runtime/security/credentials.h"
+#include "runtime/security/credential_file.h"
 
 namespace ridgeway::python {
 
 // What the backends of one Python client share, which are one for each forked process.
 struct Config {
-  // A child takes renewed credentials, but must not fail because the file is gone. Needs the GIL.
-  Credentials ReloadCredentials() {
-    Result<Credentials> loaded = LoadCredentials(settings.credential_path);
-    if (!loaded.ok() && credentials) return *credentials;
-    return credentials.emplace(GetValueOrRaise(std::move(loaded)));
-  }
-
   ClientConfig settings;
-  std::optional<Credentials> credentials;
+  std::shared_ptr<CredentialFile> credential_file =
+      std::make_shared<CredentialFile>(settings.credential_path);
 };
 
 }  // namespace ridgeway::python

@@ -12,10 +12,11 @@ constexpr Duration kInterruptCheckInterval = 50ms;
 }  // namespace
 
 Result<std::shared_ptr<BlockingDriver>> BlockingDriver::Open(
-    const ClientConfig& config, Credentials credentials, Client::InterruptCheck is_interrupted) {
+    const ClientConfig& config, const std::shared_ptr<CredentialFile>& credential_file,
+    Client::InterruptCheck is_interrupted) {
   RIDGEWAY_ASSIGN_OR_RETURN(context, ClientContext::Create());
-  RIDGEWAY_ASSIGN_OR_RETURN(
-      client, context->impl().OpenClient(config, std::move(credentials), is_interrupted));
+  RIDGEWAY_ASSIGN_OR_RETURN(client,
+                            context->impl().OpenClient(config, credential_file, is_interrupted));
   return std::make_shared<BlockingDriver>(std::move(context), std::move(client),
                                           std::move(is_interrupted));
 }

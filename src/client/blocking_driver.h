@@ -12,7 +12,7 @@
 #include "client/calls/abandonment.h"
 #include "ridgeway/async_client.h"
 #include "ridgeway/client.h"
-#include "runtime/security/credentials.h"
+#include "runtime/security/credential_file.h"
 
 namespace ridgeway {
 
@@ -20,9 +20,9 @@ namespace ridgeway {
 // a time runs the event loop for all of them, so a single caller never switches threads.
 class BlockingDriver {
  public:
-  static Result<std::shared_ptr<BlockingDriver>> Open(const ClientConfig& config,
-                                                      Credentials credentials,
-                                                      Client::InterruptCheck is_interrupted);
+  static Result<std::shared_ptr<BlockingDriver>> Open(
+      const ClientConfig& config, const std::shared_ptr<CredentialFile>& credential_file,
+      Client::InterruptCheck is_interrupted);
 
   // One thread's pending operation.
   struct Waiter {

@@ -3,7 +3,7 @@
 #include "base/errors.h"
 #include "client/blocking_driver.h"
 #include "client/calls/batch.h"
-#include "runtime/security/credentials.h"
+#include "runtime/security/credential_file.h"
 
 namespace ridgeway {
 namespace {
@@ -50,9 +50,9 @@ class BlockingScan : public Scan {
 
 Result<std::unique_ptr<Client>> Client::Open(const ClientConfig& config,
                                              InterruptCheck is_interrupted) {
-  RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(config.credential_path));
+  const auto credential_file = std::make_shared<CredentialFile>(config.credential_path);
   RIDGEWAY_ASSIGN_OR_RETURN(
-      driver, BlockingDriver::Open(config, std::move(credentials), std::move(is_interrupted)));
+      driver, BlockingDriver::Open(config, credential_file, std::move(is_interrupted)));
   return std::unique_ptr<Client>(new Client(std::move(driver)));
 }
 

@@ -30,20 +30,27 @@ Seeds CreateSeeds(const std::vector<std::string>& names,
   return seeds;
 }
 
+HostCacheFactory CreateHostCacheFactory(const ClientConfig& config) {
+  return [directory = config.tickets_per_handshake > 1 ? GetHostCacheParentDirectory() : "",
+          seeds = config.seeds](const Credentials& credentials) {
+    return directory.empty() ? nullptr : OpenHostCache(directory, credentials, seeds);
+  };
+}
+
 }  // namespace
 
 Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(
     const ClientConfig& config, Credentials credentials,
+    const std::shared_ptr<CredentialFile>& credential_file,
     const std::function<bool()>& is_interrupted) {
   RIDGEWAY_ASSIGN_OR_RETURN(resolver, SeedResolver::Create(config.seeds));
   RIDGEWAY_RETURN_IF_ERROR(resolver->WaitForAddresses(config.timeout, is_interrupted));
-  const std::string cache_directory = GetHostCacheParentDirectory();
-  std::shared_ptr<HostCache> host_cache;
-  if (!cache_directory.empty() && config.tickets_per_handshake > 1) {
-    host_cache = OpenHostCache(cache_directory, credentials, config.seeds);
-  }
+  const HostCacheFactory open_host_cache = CreateHostCacheFactory(config);
+  std::shared_ptr<HostCache> host_cache = open_host_cache(credentials);
   Result<std::unique_ptr<ClientNetwork>> network =
       ClientNetwork::Create(*loop_, {.credentials = std::move(credentials),
+                                     .credential_file = credential_file,
+                                     .open_host_cache = open_host_cache,
                                      .seeds = resolver,
                                      .defers_tls = host_cache && HasSharedTicket(*host_cache),
                                      .force_tcp = config.force_tcp,
@@ -53,17 +60,17 @@ Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(
 }
 
 Result<std::unique_ptr<AsyncClient>> ClientContext::Impl::OpenClient(
-    const ClientConfig& config, Credentials credentials,
+    const ClientConfig& config, const std::shared_ptr<CredentialFile>& credential_file,
     const std::function<bool()>& is_interrupted) {
+  RIDGEWAY_ASSIGN_OR_RETURN(credentials, credential_file->LoadOrFallBack());
   if (config.timeout <= Duration::zero() || config.timeout > 24h) {
     return Status(ErrorCode::kInvalidArgument, "timeout must be above 0 and at most 86400 s");
   }
-  const ClusterKey key{
-      config.seeds,
-      credentials.private_key_pem + credentials.certificate_chain_pem + credentials.authorities_pem,
-      config.force_tcp, config.tickets_per_handshake};
+  const ClusterKey key{config.seeds, credential_file->path(), GetCredentialsKey(credentials),
+                       config.force_tcp, config.tickets_per_handshake};
   if (!clusters_.contains(key)) {
-    Result<Cluster> cluster = OpenCluster(config, std::move(credentials), is_interrupted);
+    Result<Cluster> cluster =
+        OpenCluster(config, std::move(credentials), credential_file, is_interrupted);
     if (!cluster.ok()) return cluster.status();
     clusters_.emplace(key, *std::move(cluster));
   } else if (SeedResolver& seeds = *clusters_.at(key).seeds; seeds.Refresh(kMaxSeedAgeAtOpen)) {
@@ -76,8 +83,8 @@ Result<std::unique_ptr<AsyncClient>> ClientContext::Impl::OpenClient(
 
 Result<std::unique_ptr<AsyncClient>> AsyncClient::Open(ClientContext& context,
                                                        const ClientConfig& config) {
-  RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(config.credential_path));
-  return context.impl().OpenClient(config, std::move(credentials));
+  return context.impl().OpenClient(config,
+                                   std::make_shared<CredentialFile>(config.credential_path));
 }
 
 Result<std::unique_ptr<ClientContext>> ClientContext::Create() {

@@ -22,21 +22,22 @@ class ClientContext::Impl {
   LinuxEventLoop& loop() { return *loop_; }
 
   Result<std::unique_ptr<AsyncClient>> OpenClient(
-      const ClientConfig& config, Credentials credentials,
+      const ClientConfig& config, const std::shared_ptr<CredentialFile>& credential_file,
       const std::function<bool()>& is_interrupted = nullptr);
 
  private:
   friend class ClientContext;
 
-  // What the clients with the same seeds and credentials share.
+  // What the clients with the same seeds, credentials file and initial credentials share.
   struct Cluster {
     std::shared_ptr<SeedResolver> seeds;
     std::unique_ptr<ClientNetwork> network;
     std::shared_ptr<HostCache> host_cache;  // May be null.
   };
-  using ClusterKey = std::tuple<std::vector<std::string>, std::string, bool, size_t>;
+  using ClusterKey = std::tuple<std::vector<std::string>, std::string, std::string, bool, size_t>;
 
   Result<Cluster> OpenCluster(const ClientConfig& config, Credentials credentials,
+                              const std::shared_ptr<CredentialFile>& credential_file,
                               const std::function<bool()>& is_interrupted);
 
   std::unique_ptr<LinuxEventLoop> loop_;

@@ -8,6 +8,7 @@
 
 #include "base/address.h"
 #include "base/ids.h"
+#include "base/time.h"
 #include "ridgeway/status.h"
 #include "runtime/cluster_label.h"
 
@@ -92,6 +93,9 @@ class ClientTransport {
 
   // Returns false if a frame may have to wait for a handshake.
   virtual bool CanSendDatagrams() const { return true; }
+
+  // No frame since the result was sent with credentials that have been replaced by renewed ones.
+  virtual TimePoint GetLastUseOfFormerCredentials() const { return TimePoint::min(); }
 
   // Names a node that was recently refused for its cluster or incarnation, if there is one.
   virtual std::string DescribeRefusedNode() const { return {}; }

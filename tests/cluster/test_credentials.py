@@ -95,10 +95,10 @@ def test_rotation_interrupts_no_client(cluster, directory, issue_config):
     assert len(json.loads(run_as(config, "ls", directory, "--json").stdout)) == 4
 
 
-def test_retired_ticket_keys_end_the_tickets_of_a_retired_authority(create_cluster):
+def test_retired_ticket_keys_end_the_tickets_of_a_retired_authority(create_cluster, tmp_path):
     cluster = create_cluster(node_count=1)
     cluster.run("credentials", "rotate-ticket-keys", "--retire-previous")
-    old_client = ridgeway.Client(cluster.config_path)
+    old_client = ridgeway.Client(cluster.issue_config(tmp_path, "not-renewed", "--role", "admin"))
     old_client.lookup("/")
     directory = cluster.directory / "credentials"
     authority = ["--ca", directory / "ca.pem"]

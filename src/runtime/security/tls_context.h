@@ -22,6 +22,15 @@ class TlsContext {
   // not thread-safe. If Create would reject `credentials`, every handshake fails.
   static TlsContext CreateDeferred(const Credentials& credentials);
 
+  // Later sessions use `credentials`, as after CreateDeferred. Not thread-safe.
+  void ReplaceCredentials(const Credentials& credentials) {
+    deferred_credentials_ = std::make_unique<Credentials>(credentials);
+    ++credential_generation_;
+  }
+
+  // Counts the calls of ReplaceCredentials.
+  uint32_t credential_generation() const { return credential_generation_; }
+
   // Each returns null if OpenSSL fails.
   OpenSslPointer<SSL> CreateServerSession() const;
   OpenSslPointer<SSL> CreateClientSession(StreamProtocol protocol) const;
@@ -37,6 +46,7 @@ class TlsContext {
 
   mutable OpenSslPointer<SSL_CTX> context_;
   mutable std::unique_ptr<Credentials> deferred_credentials_;
+  uint32_t credential_generation_ = 0;
   std::unique_ptr<CertificateVerifier> verifier_ = std::make_unique<CertificateVerifier>();
 };
 

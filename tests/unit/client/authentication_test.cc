@@ -19,6 +19,9 @@ class RejectingTransport final : public ClientTransport {
     transport_->SetHandler(handler);
   }
 
+  TimePoint GetLastUseOfFormerCredentials() const override { return renewed_at_; }
+  void RenewCredentials() { renewed_at_ = loop_.Now(); }
+
   void Send(const Address& node, GroupId destination, std::string_view frame,
             Delivery delivery) override {
     if (!rejecting_nodes_.contains(node))
@@ -33,19 +36,21 @@ class RejectingTransport final : public ClientTransport {
   const std::unique_ptr<ClientTransport> transport_;
   const std::set<Address>& rejecting_nodes_;
   Handler* handler_ = nullptr;
+  TimePoint renewed_at_ = TimePoint::min();
   CallbackGuard guard_;
 };
 
 class ClientAuthenticationTest : public ClientFixture {
  protected:
   void ReplaceClient() {
-    client_ = CreateAsyncClient(
-        client_process_.GetLoop(),
-        std::make_unique<RejectingTransport>(client_process_, rejecting_nodes_), {nodes_}, {});
+    auto transport = std::make_unique<RejectingTransport>(client_process_, rejecting_nodes_);
+    transport_ = transport.get();
+    client_ = CreateAsyncClient(client_process_.GetLoop(), std::move(transport), {nodes_}, {});
   }
 
   const std::vector<Address> nodes_ = cluster_.GetAddresses();
   std::set<Address> rejecting_nodes_;
+  RejectingTransport* transport_ = nullptr;
 };
 
 TEST_F(ClientAuthenticationTest, RejectionByAMinorityWithTheLeaderFailsNoCall) {
@@ -69,6 +74,23 @@ TEST_F(ClientAuthenticationTest, RejectionByAllRunningNodesIsFinal) {
   EXPECT_EQ(Lookup("/before").code(), ErrorCode::kPermissionDenied);
   EXPECT_EQ(Create("/after").code(), ErrorCode::kPermissionDenied);
   EXPECT_LT(simulator_.Now() - start_time, 100ms);
+}
+
+TEST_F(ClientAuthenticationTest, RetryThatRenewedCredentialsDoNotGrantHasAnUnknownOutcome) {
+  ReplaceClient();
+  bool is_renewed = false;
+  cluster_.script = [&](const FakeCluster::Attempt& attempt, Reply& reply) {
+    if (attempt.operation != Operation::kCreate) return false;
+    if (std::exchange(is_renewed, true)) {
+      reply.error = ErrorCode::kPermissionDenied;
+    } else {
+      transport_->RenewCredentials();
+      reply.disposition = Disposition::kNotLeader;  // The next leader may commit the write.
+    }
+    return true;
+  };
+  EXPECT_EQ(Create("/during").code(), ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(Create("/after").code(), ErrorCode::kPermissionDenied);
 }
 
 }  // namespace

@@ -1,11 +1,15 @@
 #include "runtime/linux/client/client_network.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "base/errors.h"
 #include "base/prefetch.h"
 #include "runtime/linux/client/client_streams.h"
 #include "runtime/linux/client/cluster_binding.h"
 #include "runtime/linux/client/connectivity_probe.h"
+#include "runtime/linux/client/credential_renewer.h"
 #include "runtime/linux/client/shared_ticket.h"
 #include "runtime/linux/net/stream_message.h"
 #include "runtime/security/identity.h"
@@ -46,13 +50,21 @@ struct SharedState {
               const ClientNetworkOptions& options)
       : loop(event_loop),
         context(std::move(tls_context)),
-        encoded_identity(EncodeIdentity(options.credentials.identity)),
         force_tcp(options.force_tcp),
         unresponsive_timeout(options.unresponsive_timeout),
         resources(loop),
         fetcher(loop, context, options.tickets_per_handshake),
         probe(resources, fetcher, options),
-        survey(loop, fetcher, options.seeds) {}
+        survey(loop, fetcher, options.seeds),
+        initial_identity(options.credentials.identity) {
+    if (options.credential_file == nullptr) return;
+    renewer = std::make_unique<CredentialRenewer>(loop, context, options.credentials,
+                                                  options.credential_file, options.open_host_cache);
+  }
+
+  const Identity& GetIdentity() const {
+    return renewer ? renewer->credentials().identity : initial_identity;
+  }
 
   // Changes when all earlier tickets must be replaced. A revoked node can derive their session
   // keys.
@@ -61,14 +73,15 @@ struct SharedState {
   }
 
   LinuxEventLoop& loop;
-  const TlsContext context;
-  const std::string encoded_identity;
+  TlsContext context;
+  std::unique_ptr<CredentialRenewer> renewer;  // May be null.
   const bool force_tcp;
   const Duration unresponsive_timeout;
   DatagramChannel::Resources resources;
   TicketFetcher fetcher;
   ConnectivityProbe probe;
   SharedSurvey survey;
+  const Identity initial_identity;
 };
 
 class LinuxClientTransport final : public ClientTransport,
@@ -110,7 +123,14 @@ class LinuxClientTransport final : public ClientTransport,
     return !shared_.force_tcp && HasTicket(shared_.loop.Now());
   }
 
+  TimePoint GetLastUseOfFormerCredentials() const override { return former_credentials_used_at_; }
+
   std::string DescribeRefusedNode() const override {
+    if (!rejecting_nodes_.empty()) {
+      return fmt::format(
+          "node {} has rejected the credentials, and the check of {} for new ones has not finished",
+          rejecting_nodes_.front().ToString(), QuoteText(shared_.renewer->GetFilePath()));
+    }
     return shared_.loop.Now() < refusal_time_ + kMaxRefusalAge ? refusal_ : std::string();
   }
 
@@ -121,6 +141,10 @@ class LinuxClientTransport final : public ClientTransport,
 
   void Send(const Address& node, GroupId destination, std::string_view frame,
             Delivery delivery) override {
+    if (shared_.renewer) {
+      shared_.renewer->OnSend(node, shared_.loop.Now());
+      AdoptRenewedCredentials();
+    }
     if (!binding_.CheckChosen()) return HoldFrame(node, destination, frame, delivery);
     if (UsesStream(node, frame, delivery)) {
       LoadSharedStateOnce();
@@ -200,6 +224,20 @@ class LinuxClientTransport final : public ClientTransport,
     waiting_since_ = TimePoint::max();
   }
 
+  // The ticket stays in use until the next one arrives, so no frame waits.
+  void AdoptRenewedCredentials() {
+    const uint32_t generation = shared_.context.credential_generation();
+    if (std::exchange(credential_generation_, generation) == generation) return;
+    former_credentials_used_at_ = shared_.loop.Now();
+    has_former_ticket_ = true;
+    renewal_time_ = next_fetch_time_ = {};
+    if (is_ticket_untested_) held_frames_.clear();  // They are copies of sent frames.
+    if (host_cache_ == nullptr) return;
+    fetch_lock_.reset();
+    host_cache_ = shared_.renewer->OpenHostCache();
+    binding_.SetHostCache(*host_cache_);
+  }
+
   void RecordOtherCluster(const Address& node, const ConnectionError& error) {
     if (error.kind != ConnectionError::Kind::kOtherCluster ||
         binding_.label().Accepts(error.node_label)) {
@@ -229,6 +267,7 @@ class LinuxClientTransport final : public ClientTransport,
                     TimePoint now) {
     channel_.Send(node, DatagramType::kRequestFrame, destination, frame);
     ++datagram_count_;
+    if (has_former_ticket_) former_credentials_used_at_ = now;
     if (unanswered_count_++ == 0) unresponsive_since_ = now;
     if (unanswered_count_ >= kMinUnansweredDatagramCount &&
         now - unresponsive_since_ >= shared_.unresponsive_timeout) {
@@ -239,6 +278,7 @@ class LinuxClientTransport final : public ClientTransport,
   }
 
   void FetchTicket(const Address& node, TimePoint now) {
+    AdoptRenewedCredentials();
     if (now < next_fetch_time_ || (fetch_count_ > 0 && shared_.fetcher.IsSaturated())) return;
     if (host_cache_ && TryHostCache(node, now)) return;
     ++fetch_count_;
@@ -251,6 +291,7 @@ class LinuxClientTransport final : public ClientTransport,
                                                            const ConnectionError& error) {
           if (replaced_count != ticket_count_) return;  // A concurrent fetch was faster.
           --fetch_count_;
+          AdoptRenewedCredentials();
           if (ticket == nullptr) return OnFetchFailed(issuer, error);
           if (!binding_.label().Accepts(ticket->cluster)) {
             return OnFetchFailed(issuer, MakeOtherClusterError(binding_.label(), ticket->cluster));
@@ -310,7 +351,7 @@ class LinuxClientTransport final : public ClientTransport,
     ticket_expiry_ = now + lifetime;
     renewal_time_ = now + lifetime / 2 + shared_.loop.GenerateDuration(lifetime / 4);
     datagram_count_ = unanswered_count_ = 0;
-    is_ticket_untested_ = false;
+    is_ticket_untested_ = has_former_ticket_ = false;
   }
 
   // The held frames for the node service are attempts of one query, which any node can answer. Only
@@ -361,8 +402,9 @@ class LinuxClientTransport final : public ClientTransport,
   }
 
   void PresentIdentity(const Address& node) {
-    if (shared_.encoded_identity.size() <= kMaxDatagramFrameBytes) {
-      channel_.Send(node, DatagramType::kIdentity, kNodeService, shared_.encoded_identity);
+    const std::string identity = EncodeIdentity(shared_.GetIdentity());
+    if (identity.size() <= kMaxDatagramFrameBytes) {
+      channel_.Send(node, DatagramType::kIdentity, kNodeService, identity);
     } else {
       streams_.Connect(node);  // The handshake presents the certificate.
     }
@@ -384,7 +426,31 @@ class LinuxClientTransport final : public ClientTransport,
         error.kind == ConnectionError::Kind::kOtherCluster) {
       return OnRefused(node);
     }
-    if (error.kind == ConnectionError::Kind::kAuthentication && handler_ != nullptr) {
+    if (error.kind == ConnectionError::Kind::kAuthentication) OnRejection(node, error);
+  }
+
+  // The handler learns of a rejection only if the file has no credentials that `node` accepts.
+  void OnRejection(const Address& node, const ConnectionError& error) {
+    if (!shared_.renewer) return ReportRejection(node, error, {});
+    if (std::ranges::count(rejecting_nodes_, node) > 0) return;
+    rejecting_nodes_.push_back(node);
+    shared_.renewer->OnRejection(
+        node, guard_.Wrap([this, node, error](const CredentialCheckResult& result) {
+          std::erase(rejecting_nodes_, node);
+          ReportRejection(node, error, result);
+        }));
+  }
+
+  void ReportRejection(const Address& node, ConnectionError error,
+                       const CredentialCheckResult& check) {
+    if (check.replacement) {
+      AdoptRenewedCredentials();
+      if (has_former_ticket_) ticket_expiry_ = {};
+      if (!held_frames_.empty()) FetchTicket(node, shared_.loop.Now());
+    }
+    if (check.replacement || check.is_node_unreachable) return OnRefused(node);
+    if (!check.file_error.empty()) error.message += "; cannot renew them: " + check.file_error;
+    if (handler_ != nullptr) {
       handler_->OnAuthenticationFailure(node, MakeAuthenticationStatus(node, error));
     }
   }
@@ -395,11 +461,13 @@ class LinuxClientTransport final : public ClientTransport,
   TimePoint renewal_time_;
   TimePoint unresponsive_since_;
   uint32_t ticket_generation_ = 0;
+  uint32_t credential_generation_ = 0;
   uint32_t ticket_count_ = 0;
   uint32_t fetch_count_ = 0;     // Unanswered.
   uint32_t datagram_count_ = 0;  // Sent with the current ticket.
   uint32_t unanswered_count_ = 0;
   bool is_ticket_untested_ = false;  // It is from the host's cache, and has had no reply.
+  bool has_former_ticket_ = false;   // The ticket is from before the last renewal.
   DatagramChannel channel_;
   ClusterBinding binding_;
   ClientStreams streams_;
@@ -407,7 +475,9 @@ class LinuxClientTransport final : public ClientTransport,
   Duration fetch_interval_ = kMinFetchInterval;
   std::vector<HeldFrame> held_frames_;
   std::vector<Address> ticket_sources_;
-  const std::shared_ptr<HostCache> host_cache_;
+  std::vector<Address> rejecting_nodes_;  // Their rejections wait for the renewer.
+  TimePoint former_credentials_used_at_ = TimePoint::min();
+  std::shared_ptr<HostCache> host_cache_;
   bool has_loaded_shared_state_ = false;
   std::string refusal_;
   TimePoint refusal_time_;

@@ -4,6 +4,7 @@
 
 #include "ridgeway/status.h"
 #include "runtime/client_transport.h"
+#include "runtime/linux/client/credential_check.h"
 #include "runtime/linux/loop/linux_event_loop.h"
 #include "runtime/linux/net/seed_resolver.h"
 #include "runtime/security/credentials.h"
@@ -12,6 +13,11 @@ namespace ridgeway {
 
 struct ClientNetworkOptions {
   Credentials credentials;
+
+  // If not null, the network takes renewed credentials from this file; see CredentialRenewer. Each
+  // transport that has a HostCache then continues with the result of `open_host_cache`.
+  std::shared_ptr<CredentialFile> credential_file;
+  HostCacheFactory open_host_cache;
 
   // They decide which cluster each transport belongs to; see ClusterBinding. May be null.
   std::shared_ptr<SeedResolver> seeds;
@@ -35,7 +41,7 @@ struct ClientNetworkOptions {
 };
 
 // What the transports of one loop and one credential share: the TLS context, the buffers, and the
-// diagnosis of the network. Starts no thread. Used on the loop only, and must outlive its
+// diagnosis of the network. Used on the loop only, and must outlive its
 // transports. For fork, see LinuxEventLoop; the child creates a new loop and a new network.
 class ClientNetwork {
  public:

@@ -16,8 +16,10 @@ constexpr Duration kUnacknowledgedTimeout = 3s;
 }  // namespace
 
 TlsConnection& ClientStreams::Connect(const Address& node) {
-  if (const auto stream = std::ranges::find(streams_, node, &Stream::node);
-      stream != streams_.end()) {
+  const auto is_usable = [&node](const Stream& stream) {
+    return stream.node == node && !stream.HasFormerCredentials();
+  };
+  if (const auto stream = std::ranges::find_if(streams_, is_usable); stream != streams_.end()) {
     streams_.splice(streams_.begin(), streams_, stream);
     return stream->tls;
   }
@@ -58,7 +60,12 @@ void ClientStreams::ScheduleIdleCheck() {
 ClientStreams::Stream::Stream(ClientStreams& streams, const Address& address)
     : owner(streams),
       node(address),
+      credential_generation(owner.context_.credential_generation()),
       tls(owner.loop_, owner.context_.CreateClientSession(StreamProtocol::kClient), *this) {}
+
+bool ClientStreams::Stream::HasFormerCredentials() const {
+  return credential_generation != owner.context_.credential_generation();
+}
 
 void ClientStreams::Stream::WriteFrame(GroupId destination, std::string_view frame) {
   const ClusterLabel& expected = owner.expected_;
@@ -107,10 +114,14 @@ void ClientStreams::Stream::OnClosed(TlsConnection& /*connection*/, const Connec
   ClientStreams& streams = owner;
   const Address address = node;
   // A node that closes a connection to make room for another is healthy, but the frame is lost.
-  const bool has_lost_frame = awaits_reply && error.kind == ConnectionError::Kind::kGracefulClose;
-  streams.streams_.remove_if([&address](const Stream& stream) { return stream.node == address; });
+  // The same holds for one that rejects former credentials.
+  const bool is_node_usable =
+      error.kind == ConnectionError::Kind::kGracefulClose || HasFormerCredentials();
+  const bool has_lost_frame = awaits_reply;
+  streams.streams_.remove_if([this](const Stream& stream) { return &stream == this; });
+  if (is_node_usable && !has_lost_frame) return;
   streams.handler_.OnConnectionError(
-      address, has_lost_frame ? ConnectionError::FromErrno(ECONNRESET) : error);
+      address, is_node_usable ? ConnectionError::FromErrno(ECONNRESET) : error);
 }
 
 }  // namespace ridgeway

@@ -12,7 +12,7 @@
 namespace ridgeway {
 
 // One client's TCP connections, at most one for each node. They open on demand, are limited in
-// number, and close when idle.
+// number, and close when idle. Those that were opened with former credentials only receive.
 class ClientStreams {
  public:
   // Each callback may destroy the streams.
@@ -45,6 +45,7 @@ class ClientStreams {
  private:
   struct Stream final : TlsConnection::Handler {
     Stream(ClientStreams& streams, const Address& address);
+    bool HasFormerCredentials() const;
     void WriteFrame(GroupId destination, std::string_view frame);
     void OnEstablished(TlsConnection& connection) override;
     void OnMessage(TlsConnection& connection, std::string_view message) override;
@@ -52,6 +53,7 @@ class ClientStreams {
 
     ClientStreams& owner;
     const Address node;
+    const uint32_t credential_generation;
     TlsConnection tls;
     std::vector<std::pair<GroupId, std::string>> held_frames;  // Until the handshake ends.
     std::optional<ClusterLabel> sent_label;

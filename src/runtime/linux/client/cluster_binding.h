@@ -90,6 +90,8 @@ class ClusterBinding final : private HostCache {
   // For an authentic label that label() does not accept.
   void OnOtherCluster(const ClusterLabel& node);
 
+  void SetHostCache(HostCache& host_cache) { host_cache_ = &host_cache; }
+
   // Returns the part of the host's cache that belongs to label(), or null without a cache.
   HostCache* GetClusterCache() { return host_cache_ != nullptr ? this : nullptr; }
 
@@ -131,7 +133,7 @@ class ClusterBinding final : private HostCache {
   std::shared_ptr<ClusterRegistration> registration_;
   SharedSurvey& shared_survey_;
   LinuxEventLoop& loop_;
-  HostCache* const host_cache_;
+  HostCache* host_cache_;
   Handler& handler_;
   std::unique_ptr<Lock> survey_lock_;
   std::unique_ptr<SeedSurvey> successor_survey_;

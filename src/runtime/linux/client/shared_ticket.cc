@@ -10,7 +10,10 @@ constexpr std::string_view kRecordName = "ticket";
 
 }  // namespace
 
-bool HasSharedTicket(HostCache& cache) { return cache.Load(kRecordName).has_value(); }
+bool HasSharedTicket(HostCache& cache, Duration max_age) {
+  const std::optional<HostCache::Record> record = cache.Load(kRecordName);
+  return record && record->age <= max_age;
+}
 
 std::optional<IssuedTicket> LoadSharedTicket(HostCache& cache, CertificateVerifier& verifier) {
   const std::optional<HostCache::Record> record = cache.Load(kRecordName);

@@ -10,8 +10,8 @@
 // issued, because a node that was revoked later can derive its key.
 namespace ridgeway {
 
-// Returns true if a ticket was stored, even if it has expired.
-bool HasSharedTicket(HostCache& cache);
+// Returns true if a ticket was stored at most `max_age` ago, even if it has expired.
+bool HasSharedTicket(HostCache& cache, Duration max_age = Duration::max());
 
 // Adds the stored revoked nodes to `verifier`. Returns the ticket with its remaining lifetime,
 // unless it has expired or `verifier` knows of a later revocation.

@@ -28,6 +28,7 @@ void TicketFetcher::RequestTicket(const Address& node, std::span<const Address> 
                                   const ClusterLabel& expected, const void* requester,
                                   Callback callback) {
   if (node == rejecting_node_ && loop_.Now() < rejection_expiry_ &&
+      rejected_credential_generation_ == context_.credential_generation() &&
       last_rejection_.kind == ConnectionError::Kind::kAuthentication) {
     return loop_.Yield([node, callback = std::move(callback), error = last_rejection_]() mutable {
       callback(node, nullptr, error);
@@ -86,6 +87,7 @@ void TicketFetcher::FinishFetch(Fetch& fetch, std::string_view tickets,
       error.kind == ConnectionError::Kind::kOtherCluster) {
     last_rejection_ = error;
     rejecting_node_ = fetch.issuer;
+    rejected_credential_generation_ = fetch.credential_generation;
     rejection_expiry_ = loop_.Now() + kRejectionLifetime;
   }
   const Address issuer = fetch.issuer;
@@ -101,9 +103,15 @@ void TicketFetcher::FinishFetch(Fetch& fetch, std::string_view tickets,
 
 void TicketFetcher::Fetch::Connect(const Address& address) {
   issuer = address;
+  is_request_sent = false;
+  credential_generation = fetcher.context_.credential_generation();
   tls = std::make_unique<TlsConnection>(
       fetcher.loop_, fetcher.context_.CreateClientSession(StreamProtocol::kClient), *this);
   tls->Connect(issuer, {});
+}
+
+bool TicketFetcher::Fetch::HasFormerCredentials() const {
+  return credential_generation != fetcher.context_.credential_generation();
 }
 
 void TicketFetcher::Fetch::OnEstablished(TlsConnection& connection) {
@@ -114,6 +122,7 @@ void TicketFetcher::Fetch::OnEstablished(TlsConnection& connection) {
 }
 
 void TicketFetcher::Fetch::OnMessage(TlsConnection& connection, std::string_view message) {
+  if (HasFormerCredentials()) return Connect(issuer);
   ByteReader reader(message);
   const StreamHeader::Type type = reader.ReadFixed<StreamHeader>().type;
   if (type == StreamHeader::Type::kCluster) {
@@ -133,6 +142,7 @@ void TicketFetcher::Fetch::OnMessage(TlsConnection& connection, std::string_view
 }
 
 void TicketFetcher::Fetch::OnClosed(TlsConnection& /*connection*/, const ConnectionError& error) {
+  if (HasFormerCredentials()) return Connect(issuer);
   fetcher.FinishFetch(*this, {}, error);
 }
 

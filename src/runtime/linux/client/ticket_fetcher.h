@@ -11,7 +11,7 @@
 namespace ridgeway {
 
 // Fetches tickets over short-lived TLS connections. Requests to one node that wait for the same
-// handshake share it.
+// handshake share it. A handshake is repeated if the credentials are replaced while it runs.
 class TicketFetcher {
  public:
   // `issuer` made the handshake. `error` is valid if `ticket` is null. Never runs inside
@@ -45,6 +45,7 @@ class TicketFetcher {
     Fetch(TicketFetcher& owner, const Address& address)
         : fetcher(owner), node(address), issuer(address), timer(owner.loop_) {}
     void Connect(const Address& address);
+    bool HasFormerCredentials() const;
     void OnEstablished(TlsConnection& connection) override;
     void OnMessage(TlsConnection& connection, std::string_view message) override;
     void OnClosed(TlsConnection& connection, const ConnectionError& error) override;
@@ -58,6 +59,7 @@ class TicketFetcher {
     std::vector<Request> requests;
     std::unique_ptr<TlsConnection> tls;
     Timer timer;
+    uint32_t credential_generation = 0;  // Of `tls`.
     bool is_request_sent = false;
   };
 
@@ -72,6 +74,7 @@ class TicketFetcher {
   ConnectionError last_rejection_;
   Address rejecting_node_;
   TimePoint rejection_expiry_;
+  uint32_t rejected_credential_generation_ = 0;
 };
 
 }  // namespace ridgeway
