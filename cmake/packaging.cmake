@@ -3,6 +3,7 @@ include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
 set(packaging_directory ${PROJECT_SOURCE_DIR}/packaging)
+set(soversion ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
 # It exports only the API of include/ridgeway, so its users need none of its dependencies' headers.
 add_library(ridgeway_shared_client SHARED ${PROJECT_SOURCE_DIR}/src/base/status.cc)
@@ -16,7 +17,7 @@ set_target_properties(ridgeway_shared_client PROPERTIES
   OUTPUT_NAME ridgeway
   EXPORT_NAME client
   VERSION ${PROJECT_VERSION}
-  SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
+  SOVERSION ${soversion}
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
   LINK_DEPENDS ${packaging_directory}/libridgeway.map)
 
@@ -50,7 +51,8 @@ set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
-  ${packaging_directory}/debian/postinst ${packaging_directory}/debian/prerm
-  ${packaging_directory}/debian/triggers)
+foreach(name preinst postinst prerm postrm triggers)
+  configure_file(${packaging_directory}/debian/${name} debian/${name} @ONLY)
+  list(APPEND CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_BINARY_DIR}/debian/${name})
+endforeach()
 include(CPack)

@@ -12,6 +12,7 @@ import ridgeway
 
 from documentation import Page
 from local_cluster import BUILD_DIRECTORY, REPOSITORY_ROOT, VERSION
+from private_root import open_private_root
 
 
 def run_command(*command, **options):
@@ -100,6 +101,50 @@ def test_installed_programs_and_library_run_a_cluster(prefix, create_cluster, tm
     shutil.copytree(Path(__file__).parent / "installed_client", tmp_path / "source")
     build_project(tmp_path, prefix)
     assert run_command(tmp_path / "build" / "installed_client", cluster.config_path, "") == "42\n"
+
+
+def build_earlier_package(directory):
+    """Returns a package with libridgeway.so.0.0, and a program that is linked against that."""
+    library_directory = directory / "package" / "usr" / "lib"
+    library_directory.mkdir(parents=True)
+    library_path = library_directory / "libridgeway.so.0.0.1"
+    run_command("cc", "-shared", "-Wl,-soname,libridgeway.so.0.0", "-xc", "-", "-o", library_path,
+                input="int GetAnswer(void) { return 42; }")
+    (library_directory / "libridgeway.so.0.0").symlink_to(library_path.name)
+    run_command("cc", "-xc", "-", "-xnone", library_path, "-o", directory / "program",
+                input="int GetAnswer(void); int main() { return GetAnswer() != 42; }")
+    (directory / "package" / "DEBIAN").mkdir()
+    (directory / "package" / "DEBIAN" / "control").write_text(
+        "Package: ridgeway\nVersion: 0.0.1\nMaintainer: none\nDescription: an earlier release\n"
+        f"Architecture: {run_command('dpkg', '--print-architecture')}")
+    run_command("dpkg-deb", "--build", directory / "package")
+    return directory / "package.deb", directory / "program"
+
+
+def test_upgrade_keeps_the_library_of_another_soname(package_path, tmp_path):
+    earlier_package_path, program_path = build_earlier_package(tmp_path)
+    with open_private_root(tmp_path / "root") as root:
+        program = root.add_file(program_path)
+        for path in [earlier_package_path, package_path] * 2 + [package_path]:
+            root.run("dpkg", "--unpack", root.add_file(path))
+            root.run(program)
+            root.run("dpkg", "--configure", "ridgeway")
+            root.run(program)
+            assert "ridgeway" not in root.run("dpkg-divert", "--list")
+        root.run("dpkg", "--remove", "ridgeway")
+        assert root.run("find", "/usr/lib", "-maxdepth", 2, "-name", "libridgeway*") == ""
+
+
+def test_failed_upgrade_leaves_no_diversion(package_path, tmp_path):
+    earlier_package_path, program_path = build_earlier_package(tmp_path)
+    with open_private_root(tmp_path / "root") as root:
+        root.install_package(earlier_package_path)
+        # The limit on the size of a file lets the unpacking fail.
+        root.run("sh", "-c", 'trap "" XFSZ; ulimit -f 4000; dpkg --install "$0"',
+                 root.add_file(package_path), expected_status=1)
+        assert root.run("dpkg-query", "--show", "ridgeway").split()[-1] == "0.0.1"
+        assert "ridgeway" not in root.run("dpkg-divert", "--list")
+        root.run(root.add_file(program_path))
 
 
 def test_cpp_example_of_the_manual(prefix, cluster, tmp_path):
