@@ -331,7 +331,7 @@ void AddRunCommand(Command& root) {
                "Record latencies for each shard, for `merge --affected-nodes`")
       .AddText("--output", arguments->output_path, "Also write a result file for `merge`");
   AddStartTimeOption(command, arguments->placement);
-  command.AddParsed(
+  command.AddParsedList(
       "--echo-servers", "LIST",
       [&echo = arguments->echo](const std::string& text) {
         return ParseEchoServers(text, echo.servers);
@@ -397,7 +397,7 @@ void AddRunCommands(Command& root) {
   merge
       .AddTextList("results", merge_arguments->result_paths, "A file from `run --output`",
                    Presence::kRequired)
-      .AddParsed(
+      .AddParsedList(
           "--affected-nodes", "LIST",
           [merge_arguments](const std::string& text) {
             return ParseNodeIds(text, merge_arguments->affected_nodes);

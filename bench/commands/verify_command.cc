@@ -122,7 +122,7 @@ void AddVerifyCommand(Command& root) {
   Command command = root.AddCommand(
       "verify", "Record operations under faults, and check the guarantees", arguments, RunVerify);
   command
-      .AddParsed(
+      .AddParsedList(
           "--faults", "LIST", [&test](const std::string& text) { return ParseFaults(text, test); },
           "Any of kill,pause,partition,empty_disk,kill_all,mixed,repartition; or all (default "
           "none)")

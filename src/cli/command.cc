@@ -105,7 +105,8 @@ Command& Command::AddParsedList(const std::string& name, const std::string& type
                                 std::function<Status(const std::string&)> parse,
                                 const std::string& description, Presence presence) {
   AddParsed(name, type_name, std::move(parse), description + " (repeatable)", presence);
-  if (!name.starts_with('-')) app_->get_option(name)->expected(1, -1)->allow_extra_args();
+  CLI::Option* const option = app_->get_options().back()->take_all();
+  if (!name.starts_with('-')) option->expected(1, -1)->allow_extra_args();
   return *this;
 }
 
@@ -121,7 +122,6 @@ Command& Command::AddParsed(const std::string& name, const std::string& type_nam
   };
   app_->add_option(name, CLI::callback_t(parse_all), description)
       ->type_name(type_name)
-      ->take_all()
       ->required(presence == Presence::kRequired);
   return *this;
 }
@@ -132,7 +132,8 @@ int RunCommandLine(const Program& program, int argument_count, const char* const
   CLI::App app(program.description, program.name);
   app.set_version_flag("--version", program.name + " " RIDGEWAY_VERSION);
   app.require_subcommand(1);
-  // Subcommands inherit these two.
+  // Subcommands inherit these three. Of "--flag --flag=false", CLI11 would keep the last value.
+  app.option_defaults()->disable_flag_override();
   app.fallthrough();
   app.footer("Every command accepts --config FILE, --json and --timeout SECONDS.");
 

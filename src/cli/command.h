@@ -24,6 +24,8 @@ enum class Presence : uint8_t { kOptional, kRequired };
 
 // A handle for declaring one command's arguments. It confines CLI11, which takes long to compile,
 // to one source file. A `name` with no leading '-' is positional. Targets must outlive the parsing.
+// Only an option of an Add*List method takes several values. A second value of any other option is
+// a usage error.
 class Command {
  public:
   // The parser stores the action of the chosen command in `selected_action`.
@@ -58,12 +60,12 @@ class Command {
   Command& AddTextList(const std::string& name, std::vector<std::string>& target,
                        const std::string& description, Presence presence = Presence::kOptional);
 
-  // Calls `parse` for each occurrence. Its failure is a usage error.
+  // Calls `parse` with the value. Its failure is a usage error.
   Command& AddParsed(const std::string& name, const std::string& type_name,
                      std::function<Status(const std::string&)> parse,
                      const std::string& description, Presence presence = Presence::kOptional);
 
-  // As AddParsed, but a positional argument takes several values.
+  // As AddParsed, for an option that may be repeated. `parse` must accumulate the values.
   Command& AddParsedList(const std::string& name, const std::string& type_name,
                          std::function<Status(const std::string&)> parse,
                          const std::string& description, Presence presence = Presence::kOptional);

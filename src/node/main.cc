@@ -34,6 +34,7 @@ int main(int argument_count, char** arguments) {
 
   CLI::App app("Runs one node of a Ridgeway cluster.", "ridgewayd");
   app.set_version_flag("--version", "ridgewayd " RIDGEWAY_VERSION);
+  app.option_defaults()->disable_flag_override();  // As in RunCommandLine.
   app.add_option("--config", config_path, "The node's TOML configuration file")->required();
   CLI::Option* bootstrap_flag = app.add_flag(
       "--bootstrap", bootstrap, "Make the empty data directory a new cluster's first, and exit");

@@ -50,7 +50,7 @@ def apply_replacements(code, replacements):
     return code
 
 
-def run_code(command, cluster, working_directory):
+def run_code(command, cluster, working_directory, expected_status=0):
     environment = os.environ | {
         "PATH": os.pathsep.join([str(BUILD_DIRECTORY / "bin"), os.environ["PATH"]]),
         "PYTHONPATH": os.pathsep.join(sys.path),
@@ -58,13 +58,14 @@ def run_code(command, cluster, working_directory):
         "NODES_DIRECTORY": str(cluster.directory)}
     result = subprocess.run(command, cwd=working_directory, env=environment, capture_output=True,
                             text=True, timeout=600)
-    assert result.returncode == 0, result.stdout + result.stderr
+    assert result.returncode == expected_status, result.stdout + result.stderr
     return result.stdout
 
 
 def run_shell(blocks, cluster, replacements=None, working_directory=None):
     """Runs `blocks` as one script, by default in the parent of the cluster's directory."""
-    code = apply_replacements("".join(blocks), replacements or {})
+    # -e ignores the failure of a command before "&&".
+    code = apply_replacements("(exit $?)\n".join(blocks), replacements or {})
     return run_code(["bash", "-euxo", "pipefail", "-c", SHELL_MOCKS + code], cluster,
                     working_directory or cluster.directory.parent)
 
@@ -157,6 +158,24 @@ def test_import_of_a_file_system(cluster, tmp_path):
         entry, attributes = entries[f"/imported/{name}"], (tmp_path / name).stat()
         assert (entry["size"], entry["mtime_ns"]) == (4, attributes.st_mtime_ns)
         assert entry["locations"] == [{"server": 1, "object": attributes.st_ino}]
+
+
+def test_catch_up_deletes_nothing_after_a_failed_import(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    (tmp_path / "output").touch()
+    (tmp_path / "sample").touch()
+    script, = Page("docs/command-line.md").get_code("bash", "Importing an existing file system")
+    script = f"SOURCE={tmp_path}\n{script}"
+    run_shell([script], cluster)
+    (tmp_path / "output").unlink()
+    (tmp_path / "output").mkdir()
+    (tmp_path / "sample").rename(tmp_path / "output" / "sample")
+    catch_up = ["bash", "-c", script.replace("ridgeway import", "ridgeway import --update")]
+    run_code(catch_up, cluster, cluster.directory.parent, expected_status=1)
+    assert sorted(cluster.export_entries("/imported")) == ["/imported/output", "/imported/sample"]
+    cluster.run("rm", "-r", "--permanent", "/imported/output")
+    run_code(catch_up, cluster, cluster.directory.parent)
+    assert cluster.run("find", "/imported", "--type", "f").stdout == "/imported/output/sample\n"
 
 
 def test_balancer_page(cluster):
@@ -254,6 +273,7 @@ def test_storage_repair(create_cluster):
     run_operation("Replace a storage server's locations", cluster)
     assert cluster.export_entries() == expected_entries
     assert cluster.run("find", "/", "--server", 17).stdout == ""
+    run_operation("Replace a storage server's locations", cluster)  # The last round finds nothing.
 
 
 def test_ticket_key_rotation(create_cluster):

@@ -1,26 +1,17 @@
 """Every link, command, option and script that the manual names exists."""
 
-import functools
 import re
 
 import pytest
 
 from documentation import Page, list_manual_paths
-from local_cluster import REPOSITORY_ROOT, run_program
+from help_text import get_help_text, get_subcommands
+from local_cluster import REPOSITORY_ROOT
 
 COMMAND = re.compile(r"(?:^|bin/|\s)(ridgeway(?:d|-bench|-simulate)?) ([^|>;#&]*)")
 
 for_each_page = pytest.mark.parametrize("page", [Page(path) for path in list_manual_paths()],
                                         ids=lambda page: page.path.name)
-
-
-@functools.cache
-def get_help_text(*command):
-    return run_program(*command, "--help").stdout
-
-
-def get_subcommands(*command):
-    return re.findall(r"^  (\S+)", get_help_text(*command).partition("Subcommands:")[2], re.M)
 
 
 def find_command_errors(program, argument_text):

@@ -1,6 +1,9 @@
-"""The file of an export is empty only if the export has ended without an entry."""
+"""An export that is killed before its first entry does not pass for that of an empty directory."""
 
+import signal
 import subprocess
+
+import pytest
 
 from local_cluster import get_program_path, wait_until
 from node_pause import pause_nodes
@@ -22,6 +25,29 @@ def test_import_refuses_the_file_of_an_export_killed_before_its_first_entry(crea
         finally:
             process.kill()
     cluster.run("import", output_path, expected_status=1)
+
+
+def test_import_refuses_an_export_that_was_killed_before_its_first_entry(create_cluster):
+    cluster = create_cluster(node_count=1)
+    cluster.run("create", "/file")
+    command = [get_program_path("ridgeway"), "--config", cluster.config_path,
+               "--timeout", "300", "export", "/"]
+    with pause_nodes(cluster), subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.wait(timeout=1)
+        process.kill()
+        output, _ = process.communicate()
+    assert process.returncode == -signal.SIGKILL
+    cluster.run("import", "-", stdin=output, expected_status=1)
+
+
+@pytest.mark.parametrize("options", [[], ["--update", "--keep-going"], ["--dry-run"]])
+def test_empty_input_needs_allow_empty(cluster, options):
+    for text in (b"", b"\n", b"\xef\xbb\xbf\r\n"):
+        result = cluster.run("import", "-", *options, stdin=text, expected_status=1)
+        assert "--allow-empty" in result.stderr
+        cluster.run("import", "-", "--allow-empty", *options, stdin=text)
+    cluster.run("import", "-", *options, stdin=b"path,size\n")
 
 
 def test_file_has_the_same_bytes_as_a_pipe(cluster, directory, tmp_path):

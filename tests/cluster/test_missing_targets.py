@@ -14,7 +14,7 @@ from local_cluster import is_process_running
     "garbage resume recover-shards", "garbage resume restore-00000000-00000000",
     "credentials revoke --serial 0", "credentials revoke --serial 12345",
     f"credentials revoke --serial {int(float(2**62 + 12345))}",
-    f"credentials revoke --serial {2**64 - 1}",
+    f"credentials revoke --serial {2**64 - 1}", f"credentials revoke --serial {2**62 + 11}",
 ])
 def test_missing_target_is_not_found_and_changes_nothing(cluster, command):
     result = cluster.run(*command.split(), expected_status=1)

@@ -135,12 +135,14 @@ def test_mistyped_serial_is_refused(cluster, tmp_path):
         assert cluster.run("credentials", "revoke", "--serial", mistake,
                            expected_status=None).returncode != 0, mistake
     assert cluster.run("credentials", "revoke", "--serial", serial).stderr == ""
-    assert "cannot confirm" in cluster.run("credentials", "revoke", "--serial", 2**62 + 1).stderr
+    unchecked = ["credentials", "revoke", "--serial", 2**62 + 1]
+    assert "credentials revoke FILE" in cluster.run(*unchecked, expected_status=1).stderr
+    assert "cannot confirm" in cluster.run(*unchecked, "--unchecked").stderr
 
 
 def test_serial_of_an_earlier_release_retires_the_ticket_keys(create_cluster):
     cluster = create_cluster(node_count=1)
-    cluster.run("credentials", "revoke", "--serial", 2**62 + 1)
+    cluster.run("credentials", "revoke", "--serial", 2**62 + 1, "--unchecked")
     wait_until(lambda: "credentials were revoked" in cluster.run("admin", "events").stdout,
                "a ticket_key_added event", timeout_s=30)
 

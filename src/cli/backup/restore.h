@@ -27,7 +27,7 @@ struct EntryCounts {
 struct RestoreRequest {
   std::optional<std::string> path;         // Default: the whole backup.
   std::optional<std::string> destination;  // Of `path`.
-  ImportOptions import;
+  ImportOptions import{.progress_label = "restore"};
   bool verify_only = false;
   bool merge = false;
   bool accepts_freed_data = false;

@@ -32,6 +32,7 @@ struct CredentialArguments {
   std::string client_config_path;
   std::vector<std::string> seeds;
   std::optional<uint64_t> serial;
+  bool accepts_unchecked_serial = false;
   bool retire_previous = false;
   bool overwrite = false;
 };
@@ -156,7 +157,20 @@ pb::ControlRequest MakeTicketKeyRotation(bool retire_previous) {
   return request;
 }
 
-Status RevokeSerial(Session& session, SerialNumber serial) {
+// Only a node that uses `serial`, which has no checksum, shows that it is not mistyped.
+Status CheckSerialIsInUse(Session& session, SerialNumber serial) {
+  RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
+  for (const pb::NodeStatus& node : status.nodes()) {
+    if (node.process().certificate_serial() == serial) return Status();
+  }
+  return Status(ErrorCode::kNotFound,
+                fmt::format("--serial {} has no checksum and no node uses it, so it may be "
+                            "mistyped; run 'credentials revoke FILE', or verify the number and "
+                            "pass --unchecked",
+                            serial));
+}
+
+Status RevokeSerial(Session& session, SerialNumber serial, bool accepts_unchecked_serial) {
   const SerialKind kind = ClassifySerial(serial);
   if (kind == SerialKind::kInvalid) {
     return Status(ErrorCode::kNotFound,
@@ -164,9 +178,12 @@ Status RevokeSerial(Session& session, SerialNumber serial) {
                               "'credentials issue' or 'credentials show' printed",
                               serial));
   }
+  if (kind == SerialKind::kUnchecked && !accepts_unchecked_serial) {
+    RIDGEWAY_RETURN_IF_ERROR(CheckSerialIsInUse(session, serial));
+  }
   // An unchecked serial may be that of a former node, which has the ticket keys.
   RIDGEWAY_RETURN_IF_ERROR(SendRevocation(session, serial, kind != SerialKind::kOtherRole));
-  if (kind != SerialKind::kUnchecked) return Status();
+  if (kind != SerialKind::kUnchecked || !accepts_unchecked_serial) return Status();
   PrintMessage(
       fmt::format("warning: serial {} is now refused, but the cluster has no list of issued "
                   "credentials and cannot confirm that any has this serial",
@@ -178,7 +195,9 @@ Status RunRevoke(Session& session, const CredentialArguments& arguments) {
   if (arguments.credentials_path.empty() != arguments.serial.has_value()) {
     return session.ReportUsageError("pass either a credentials file or --serial");
   }
-  if (arguments.serial) return RevokeSerial(session, *arguments.serial);
+  if (arguments.serial) {
+    return RevokeSerial(session, *arguments.serial, arguments.accepts_unchecked_serial);
+  }
   RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(arguments.credentials_path));
   RIDGEWAY_RETURN_IF_ERROR(CheckSameAuthority(session, credentials));
   const Identity& identity = credentials.identity;
@@ -237,7 +256,9 @@ void AddCredentialCommands(Command& root) {
       .AddText("file", arguments->credentials_path, "A credentials file", Presence::kRequired);
   group.AddCommand("revoke", "Make the cluster refuse credentials", arguments, RunRevoke)
       .AddText("file", arguments->credentials_path, "The credentials file")
-      .AddInteger<uint64_t>("--serial", arguments->serial, "Or its serial number");
+      .AddInteger<uint64_t>("--serial", arguments->serial, "Or its serial number")
+      .AddFlag("--unchecked", arguments->accepts_unchecked_serial,
+               "Accept a --serial of fewer than 20 digits, which has no checksum");
   group
       .AddCommand("rotate-ticket-keys", "Replace the key that seals the clients' tickets",
                   arguments, RunRotateTicketKeys)

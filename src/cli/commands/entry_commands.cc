@@ -107,8 +107,8 @@ Command& AddAttributeOptions(Command& command, UpdateOptions& attributes) {
         text, attributes.locations ? *attributes.locations : attributes.locations.emplace());
   };
   return command.AddInteger<uint64_t>("--size", attributes.size, "The size in bytes")
-      .AddParsed("--location,--locations", "SERVER:OBJECT,...", parse_locations,
-                 "The locations, in order (repeatable); '' for none")
+      .AddParsedList("--location,--locations", "SERVER:OBJECT,...", parse_locations,
+                     "The locations, in order; '' for none")
       .AddInteger<int64_t>("--mtime-ns", attributes.mtime_ns,
                            "Default: the current time; an update of the locations alone keeps it");
 }

@@ -27,6 +27,8 @@ class ImportSource final : public RecordSource {
   std::optional<uint64_t> failed_line_count() const override { return reader_.failed_line_count(); }
   uint64_t consumed_bytes() const override { return reader_.consumed_bytes(); }
 
+  bool has_format() const { return reader_.has_format(); }
+
   // 0 unless the input is a regular file.
   uint64_t size_bytes() const override { return size_bytes_; }
 

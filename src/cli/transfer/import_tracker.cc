@@ -59,6 +59,7 @@ Status ImportTracker::GetStatus() const {
             "; --keep-going cannot continue after this, so any later line may be missing");
   }
   if (skipped_line_count_ == 0) return first_error_;
+  if (skipped_line_count_ == 1) return MakeArgumentError("1 line was not imported");
   return MakeArgumentError("{} lines were not imported", skipped_line_count_);
 }
 

@@ -241,7 +241,7 @@ Result<ImportSummary> ImportEntries(const ClientConfig& config, RecordSource& so
     clients.push_back(std::move(client));
   }
 
-  ProgressBar progress("import", source.size_bytes());
+  ProgressBar progress(options.progress_label, source.size_bytes());
   BoundedQueue<Chunk> chunks(2);
   BoundedQueue<Batch> batches(4 * kMaxChunkRecordCount / kMaxBatchRecordCount);
   BatchLimiter limiter(clients.size(), config.timeout);

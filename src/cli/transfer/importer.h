@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <string>
 
 #include "base/host_resources.h"
 #include "cli/transfer/record_source.h"
@@ -13,6 +14,7 @@
 namespace ridgeway {
 
 struct ImportOptions {
+  std::string progress_label = "import";
   // Each has a client of its own that creates files.
   size_t thread_count = std::clamp(CountCores() / 2, 2U, 8U);
   bool keep_going = false;  // Report each failed line and continue.

@@ -36,6 +36,9 @@ class RecordReader {
   // Includes the bytes that were read ahead.
   uint64_t consumed_bytes() const { return lines_.consumed_bytes(); }
 
+  // True once a JSON object or a CSV header has been read.
+  bool has_format() const { return parser_ != nullptr; }
+
   const ParseOptions& options() const { return options_; }
 
  private:
