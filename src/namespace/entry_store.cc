@@ -138,6 +138,11 @@ bool EntryStore::CancelMigratedGarbage(const EntryRange& entries) {
          }) > 0;
 }
 
+void EntryStore::KeepLocationsOfReleasedGarbage() {
+  for (const EntryRange& entries : released_garbage_) removed_garbage_.push_back({entries});
+  released_garbage_.clear();
+}
+
 void EntryStore::SaveGarbage(pb::NamespaceState& state) const {
   EncodeGarbage(removed_garbage_, *state.mutable_removed_garbage());
   EncodeGarbage(migrated_garbage_, *state.mutable_migrated_garbage());

@@ -54,6 +54,8 @@ class EntryStore {
   void AddGarbage(GarbageKind kind, const EntryRange& entries, EntryId owner = 0);
   // Undoes AddGarbage of kMigrated `entries`. Returns false if they are not scheduled.
   bool CancelMigratedGarbage(const EntryRange& entries);
+  // Turns all kReleased entries into kRemoved ones, whose locations are not queued.
+  void KeepLocationsOfReleasedGarbage();
   bool HasMigratedGarbage() const { return !migrated_garbage_.empty(); }
   bool HasReleasedGarbage() const { return !released_garbage_.empty(); }
   bool HasGarbage() const {

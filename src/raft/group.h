@@ -77,6 +77,10 @@ class Group {
   // The highest index that every voter is known to have on its disk. 0 unless IsLeader.
   virtual LogIndex GetIndexOnAllVoters() const = 0;
 
+  // The commands before `end_index` that this replica does not know to be committed. The views are
+  // valid until its log changes.
+  virtual std::vector<std::string_view> ListUncommittedCommands(LogIndex end_index) const = 0;
+
   // Returns the ticket of a confirmation round that starts after this call. Works on leaders and
   // followers, and takes constant time. Each ticket is eventually confirmed or failed.
   virtual ReadTicket RequestRead() = 0;

@@ -153,6 +153,10 @@ bool Reporter::HasUnreportedRoutes(ShardId shard, const pb::ShardSummary& summar
   return summary.route_version() + 1 > dependencies_.map.GetRouteVersion(shard);
 }
 
+ControllerContact::Timestamp Reporter::GetTimestamp() const {
+  return {dependencies_.loop.Now(), dependencies_.loop.GetWallTimeNs() * 1ns};
+}
+
 void Reporter::ScheduleReport() {
   // An urgent report overtakes a periodic one, which the relays delay.
   if (is_in_flight_ && (was_urgent_ || !is_urgent_)) return;
@@ -229,6 +233,10 @@ void Reporter::HandleReply(const pb::ReportReply& reply, bool was_omitted) {
   first_controller_version_ = first_controller_version_.value_or(reply.map_version());
   if (dependencies_.map.version() >= reply.map_version()) dependencies_.replicas.TrustMap();
   dependencies_.map_relay.ExpectVersion(reply.map_version(), reply.map_holder());
+  // A map that changes continuously is always behind the latest reply.
+  if (dependencies_.map.version() >= std::max(*first_controller_version_, hint_map_version_)) {
+    contact_.RecordReply(GetTimestamp());
+  }
   hint_map_version_ = reply.map_version();
   controller_hints_ = reply.hints();
   SetHints(reply.hints());

@@ -5,6 +5,7 @@
 
 #include "node/cluster_map/map_relay.h"
 #include "node/local_replicas.h"
+#include "node/reporting/controller_contact.h"
 #include "node/reporting/load_monitor.h"
 #include "node/reporting/report_relay.h"
 
@@ -46,7 +47,14 @@ class Reporter {
   bool IsControllerReachable() const { return is_controller_reachable_; }
   bool HasEverReachedController() const { return first_controller_version_.has_value(); }
 
+  // See ControllerContact.
+  std::optional<Duration> GetControllerSilence() const {
+    return contact_.GetSilence(GetTimestamp());
+  }
+  Duration GetReplacementDelay() const { return dependencies_.options.replacement_delay; }
+
  private:
+  ControllerContact::Timestamp GetTimestamp() const;
   bool HasUnreportedRoutes(ShardId shard, const pb::ShardSummary& summary) const;
   void ScheduleReport();
   pb::ReportBatch CreateBatch(bool may_omit_report);
@@ -66,6 +74,7 @@ class Reporter {
   bool is_controller_reachable_ = false;
   bool awaits_routes_ = false;  // The last report had a route delta.
   std::optional<uint64_t> first_controller_version_;
+  ControllerContact contact_;
   uint64_t controller_term_ = 0;
   pb::BalancerHints controller_hints_;  // From the last reply.
   uint64_t hint_map_version_ = 0;       // The map version of that reply.

@@ -257,10 +257,15 @@ void HostedReplica::ReportLeadership() {
   }
 }
 
-std::vector<std::string_view> HostedReplica::ListUnappliedCommands() const {
+std::vector<std::string_view> HostedReplica::ListUncommittedCommands(LogIndex end_index) const {
+  return ListCommands(GetState().commit_index + 1, end_index);
+}
+
+std::vector<std::string_view> HostedReplica::ListCommands(LogIndex first_index,
+                                                          LogIndex end_index) const {
   const EntryCache& cache = GetState().log.GetCache();
   std::vector<std::string_view> commands;
-  for (LogIndex index = GetAppliedIndex() + 1; index <= cache.GetLastIndex(); ++index) {
+  for (LogIndex index = first_index; index < end_index && index <= cache.GetLastIndex(); ++index) {
     const EntryView& entry = cache.GetEntry(index);
     if (entry.type == EntryType::kCommand) commands.push_back(entry.data);
   }
@@ -276,7 +281,7 @@ void HostedReplica::ReportReads() {
   if (can_serve_reads) {
     if (const auto ticket = reads.TakeConfirmed()) state_machine_.OnReadsConfirmed(*ticket);
     if (const auto ticket = consensus_.GetPositionRounds().TakeConfirmed()) {
-      state_machine_.OnLogConfirmed(*ticket, ListUnappliedCommands());
+      state_machine_.OnLogConfirmed(*ticket, ListCommands(GetAppliedIndex() + 1, UINT64_MAX));
     }
   }
   if (const auto ticket = reads.TakeFailed(can_serve_reads)) state_machine_.OnReadsFailed(*ticket);

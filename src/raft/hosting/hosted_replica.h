@@ -48,6 +48,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   Status Propose(std::string_view command, ProposalPriority priority) override;
   void OpenProposalBatch() override;
   size_t GetUnappliedBytes() const override;
+  std::vector<std::string_view> ListUncommittedCommands(LogIndex end_index) const override;
   LogIndex GetIndexOnAllVoters() const override;
   ReadTicket RequestRead() override;
   void StepTowardVoters(const std::vector<NodeId>& voters, const FailureDomains& domains) override;
@@ -66,7 +67,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   bool CanApply() const;
   bool ApplySlice();
   void ReportLeadership();
-  std::vector<std::string_view> ListUnappliedCommands() const;
+  std::vector<std::string_view> ListCommands(LogIndex first_index, LogIndex end_index) const;
   void ReportReads();
   void ReportDivergence();
   void ReportGroupChange();

@@ -238,9 +238,10 @@ CommandResult ApplyPrepare(ShardState& state, const pb::Intent& intent) {
                                                   : CheckImport(state, intent, is_new);
   if (result.reply.outcome() != pb::ShardReply::OK) return result;
   if (is_new && intent.has_subtree()) CancelHandovers(state.name_space, intent.subtree().prefix());
-  if (is_new && intent.staged().has_recovery_suspension() &&
-      state.name_space.partitions().size() == 0) {
-    state.name_space.store().garbage_queue().Suspend(kRecoverySuspension);
+  if (is_new && state.name_space.partitions().size() == 0) {
+    GarbageQueue& queue = state.name_space.store().garbage_queue();
+    if (intent.staged().has_recovery_suspension()) queue.Suspend(kRecoverySuspension);
+    for (const std::string& reason : intent.staged().inherited_suspensions()) queue.Suspend(reason);
   }
   const pb::Intent& stored =
       is_new ? state.AddIntent(ReserveStreamKeys(state.name_space, intent)) : *existing;

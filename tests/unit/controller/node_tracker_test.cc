@@ -20,6 +20,9 @@ class DiscardingGroup final : public raft::Group {
   }
   void OpenProposalBatch() override {}
   size_t GetUnappliedBytes() const override { return 0; }
+  std::vector<std::string_view> ListUncommittedCommands(LogIndex /*end_index*/) const override {
+    return {};
+  }
   LogIndex GetIndexOnAllVoters() const override { return 0; }
   raft::ReadTicket RequestRead() override { return 0; }
   void StepTowardVoters(const std::vector<NodeId>& /*voters*/,
