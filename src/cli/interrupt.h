@@ -1,7 +1,6 @@
 #pragma once
 
-#include <array>
-#include <csignal>
+#include "cli/environment.h"
 
 namespace ridgeway {
 
@@ -9,18 +8,13 @@ namespace ridgeway {
 // can clean up. The same signal again ends the process. At most one may exist.
 class InterruptDeferral {
  public:
-  InterruptDeferral();
+  InterruptDeferral() { GetEnvironment().DeferInterrupts(); }
   InterruptDeferral(const InterruptDeferral&) = delete;
   InterruptDeferral& operator=(const InterruptDeferral&) = delete;
-  ~InterruptDeferral();
-
- private:
-  static constexpr std::array kSignals = {SIGINT, SIGTERM, SIGHUP};
-
-  std::array<struct sigaction, kSignals.size()> old_actions_{};
+  ~InterruptDeferral() { GetEnvironment().RestoreInterrupts(); }
 };
 
 // Thread-safe.
-bool IsInterrupted();
+inline bool IsInterrupted() { return GetEnvironment().IsInterrupted(); }
 
 }  // namespace ridgeway

@@ -11,12 +11,13 @@
 #include <cstdio>
 
 #include "base/path.h"
+#include "cli/environment.h"
 #include "cli/errors.h"
 
 namespace ridgeway {
 
 Status WriteOutput(std::string_view text) {
-  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size()) return Status();
+  if (GetEnvironment().WriteStandardOutput(text)) return Status();
   return MakeFileError("write to", "/dev/stdout", errno);
 }
 
@@ -32,7 +33,7 @@ void PrintMessage(std::string_view text) {
       '?');
   if (isatty(STDERR_FILENO) != 0) line.insert(0, "\r\x1b[K");
   line.push_back('\n');
-  std::fputs(line.c_str(), stderr);
+  GetEnvironment().WriteStandardError(line);
 }
 
 std::string QuoteIfNeeded(std::string_view text) {

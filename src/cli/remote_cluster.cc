@@ -1,8 +1,7 @@
 #include "cli/remote_cluster.h"
 
-#include <thread>
-
 #include "base/errors.h"
+#include "cli/environment.h"
 #include "cli/output.h"
 #include "client/control.h"
 
@@ -47,7 +46,7 @@ std::vector<Result<pb::ControlReply>> RemoteCluster::SendCalls(
   return results;
 }
 
-void RemoteCluster::Sleep(Duration duration) { std::this_thread::sleep_for(duration); }
+void RemoteCluster::Sleep(Duration duration) { GetEnvironment().Sleep(duration); }
 
 void RemoteCluster::ReportProgress(std::string_view message) { PrintMessage(message); }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "cli/environment.h"
 #include "cli/session.h"
 #include "recovery/cluster_access.h"
 #include "ridgeway/async_client.h"
@@ -17,7 +18,7 @@ class RemoteCluster final : public recovery::ClusterAccess {
   std::vector<Result<pb::ControlReply>> SendCalls(const std::vector<recovery::ControlCall>& calls,
                                                   Duration timeout) override;
   std::vector<std::string> GetSeeds() const override { return config_.seeds; }
-  TimePoint Now() const override { return std::chrono::steady_clock::now(); }
+  TimePoint Now() const override { return GetEnvironment().Now(); }
   void Sleep(Duration duration) override;
   void ReportProgress(std::string_view message) override;
 

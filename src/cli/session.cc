@@ -1,6 +1,7 @@
 #include "cli/session.h"
 
 #include "base/errors.h"
+#include "cli/environment.h"
 #include "cli/output.h"
 #include "client/control.h"
 
@@ -10,7 +11,7 @@ Result<ClientConfig> Session::LoadConfig() {
   if (options_.config_path.empty()) {
     return ReportUsageError("no client configuration: pass --config FILE or set RIDGEWAY_CONFIG");
   }
-  RIDGEWAY_ASSIGN_OR_RETURN(config, LoadClientConfig(options_.config_path));
+  RIDGEWAY_ASSIGN_OR_RETURN(config, GetEnvironment().LoadConfig(options_.config_path));
   config.timeout = GetTimeout(config.timeout);
   return config;
 }

@@ -1,15 +1,16 @@
 #include "cli/wait.h"
 
 #include <algorithm>
-#include <thread>
+
+#include "cli/environment.h"
 
 namespace ridgeway {
 
 bool WaitUntil(const std::function<bool()>& predicate, Duration timeout, Duration max_interval) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  const TimePoint deadline = GetEnvironment().Now() + timeout;
   for (Duration delay = 1ms; !predicate(); delay = std::min(2 * delay, max_interval)) {
-    if (std::chrono::steady_clock::now() >= deadline) return false;
-    std::this_thread::sleep_for(delay);
+    if (GetEnvironment().Now() >= deadline) return false;
+    GetEnvironment().Sleep(delay);
   }
   return true;
 }

@@ -1,11 +1,11 @@
 #include "cli/backup/cluster_metadata.h"
 
 #include <algorithm>
-#include <random>
 
 #include "base/check.h"
 #include "base/errors.h"
 #include "cli/backup/id_base.h"
+#include "cli/environment.h"
 #include "cli/output.h"
 
 namespace ridgeway {
@@ -33,8 +33,7 @@ Status RaiseIdBase(Session& session, ShardId shard, EntryId id_base) {
 // Repeats until a cut shows the base on every shard, because shards may be added meanwhile. A shard
 // that is added later gets the base with its first partition.
 Status SeparateIds(Session& session, const pb::BackupMetadata& metadata) {
-  std::random_device entropy;
-  const uint64_t random_bits = std::uniform_int_distribution<uint64_t>()(entropy);
+  const uint64_t random_bits = GetEnvironment().GenerateRandom();
   for (bool is_complete = false; !is_complete;) {
     RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
     if (cut->cluster_id() == metadata.cluster_id()) break;

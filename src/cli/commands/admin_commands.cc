@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <set>
-#include <thread>
 
 #include "base/check.h"
 #include "base/ids.h"
 #include "base/name_hash.h"
 #include "base/path.h"
 #include "cli/commands/commands.h"
+#include "cli/environment.h"
 #include "cli/json_string.h"
 #include "cli/nested_migration.h"
 #include "cli/output.h"
@@ -66,7 +66,7 @@ void WaitForSeedRoutes(ClientConfig config, const std::string& path, bool is_bou
   constexpr Duration kMaxWait = 2s;
   pb::ControlRequest request;
   request.mutable_locate()->set_path(path);
-  const TimePoint deadline = std::chrono::steady_clock::now() + kMaxWait;
+  const TimePoint deadline = GetEnvironment().Now() + kMaxWait;
   for (const std::string& seed : std::exchange(config.seeds, {})) {
     config.seeds = {seed};
     const Result<std::unique_ptr<Client>> client = Client::Open(config);
@@ -76,7 +76,7 @@ void WaitForSeedRoutes(ClientConfig config, const std::string& path, bool is_bou
       if ((reply->locate().owner().prefix() == path) != is_boundary) return false;
       return !is_boundary || FormatShards(reply->locate().fragments()) == expected_shards;
     };
-    const Duration remaining = deadline - std::chrono::steady_clock::now();
+    const Duration remaining = deadline - GetEnvironment().Now();
     if (client.ok() && remaining > 0s) WaitUntil(is_current_or_down, remaining);
   }
 }
@@ -148,10 +148,10 @@ Result<pb::NodeMembership> FetchMembership(Session& session, NodeId node) {
 }
 
 Status WaitUntilDrained(Session& session, NodeId node_id) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + session.GetTimeout(kDrainTimeout);
+  const TimePoint deadline = GetEnvironment().Now() + session.GetTimeout(kDrainTimeout);
   uint32_t reported_count = 0;
   std::set<std::string> reported_warnings;
-  while (std::chrono::steady_clock::now() < deadline) {
+  while (GetEnvironment().Now() < deadline) {
     RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
     RIDGEWAY_ASSIGN_OR_RETURN(membership, FetchMembership(session, node_id));
     if (membership.is_member() && !membership.is_draining()) {
@@ -169,7 +169,7 @@ Status WaitUntilDrained(Session& session, NodeId node_id) {
     for (const std::string& warning : status.warnings()) {
       if (reported_warnings.insert(warning).second) PrintMessage("warning: " + warning);
     }
-    std::this_thread::sleep_for(200ms);
+    GetEnvironment().Sleep(200ms);
   }
   return Status(ErrorCode::kUnavailable,
                 fmt::format("node {} still has {} replicas; the drain continues if other nodes can "

@@ -1,7 +1,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "base/check.h"
 #include "base/path.h"
@@ -13,6 +12,7 @@
 #include "cli/commands/commands.h"
 #include "cli/cut/cut_retry.h"
 #include "cli/cut/cut_walker.h"
+#include "cli/environment.h"
 #include "cli/garbage/freed_data_check.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
@@ -78,7 +78,7 @@ Result<std::unique_ptr<ClusterCut>> BeginCutAfterPositions(Session& session, boo
     if (is_complete) return std::move(cut);
     cut.reset();
     // The nodes compare their clocks once a second.
-    if (attempt_count > 0) std::this_thread::sleep_for(1s);
+    if (attempt_count > 0) GetEnvironment().Sleep(1s);
     RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session, skipped_shards));
     positions = MakeGarbagePositions(queues);
   }
@@ -149,12 +149,11 @@ Status RunBackup(Session& session, const BackupArguments& arguments) {
 Status RunRestore(Session& session, const BackupArguments& arguments) {
   const RestoreRequest& request = arguments.restore;
   if (request.destination && !request.path) return session.ReportUsageError("--to needs --path");
-  const TimePoint start_time = std::chrono::steady_clock::now();
+  const TimePoint start_time = GetEnvironment().Now();
   RIDGEWAY_ASSIGN_OR_RETURN(reader, BackupReader::Open(arguments.file_path));
   RIDGEWAY_ASSIGN_OR_RETURN(counts, RestoreBackup(session, *reader, request));
   return PrintSummary(session, request.verify_only ? "verified" : "restored", counts,
-                      reader->size_bytes(),
-                      ToSeconds(std::chrono::steady_clock::now() - start_time));
+                      reader->size_bytes(), ToSeconds(GetEnvironment().Now() - start_time));
 }
 
 }  // namespace

@@ -1,10 +1,10 @@
 #include "cli/cut/cluster_cut.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "cli/environment.h"
 #include "client/control.h"
 #include "protocol/message_parts.h"
 
@@ -88,17 +88,16 @@ Result<PinnedCut> TryPinCut(Session& session, const ClusterCut::ShardFilter& is_
 }
 
 Result<PinnedCut> PinCut(Session& session, const ClusterCut::ShardFilter& is_selected) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + session.GetTimeout(kBeginTimeout);
+  const TimePoint deadline = GetEnvironment().Now() + session.GetTimeout(kBeginTimeout);
   Duration interval = kMinBeginInterval;
   std::map<ShardId, size_t> silent_attempt_counts;
   for (size_t attempt_index = 0;; ++attempt_index) {
     Result<PinnedCut> cut = TryPinCut(session, is_selected, attempt_index, silent_attempt_counts);
     if (cut.ok()) return cut;
-    if (cut.code() != ErrorCode::kUnavailable ||
-        std::chrono::steady_clock::now() + interval > deadline) {
+    if (cut.code() != ErrorCode::kUnavailable || GetEnvironment().Now() + interval > deadline) {
       return AddContext("cannot pin a consistent cut", cut.status());
     }
-    std::this_thread::sleep_for(interval);
+    GetEnvironment().Sleep(interval);
     interval = std::min(2 * interval, kMaxBeginInterval);
   }
 }
@@ -115,7 +114,7 @@ Result<std::unique_ptr<ClusterCut>> ClusterCut::Begin(Session& session,
       return std::move(cut);
     }
     cut.reset();
-    std::this_thread::sleep_for(kKeepAliveInterval);
+    GetEnvironment().Sleep(kKeepAliveInterval);
   }
 }
 
