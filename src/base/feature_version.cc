@@ -14,4 +14,13 @@ Status FeatureVersionRange::CheckClusterVersion(uint32_t cluster_version) const 
                                            : "upgrade the cluster one release at a time"));
 }
 
+Status CheckFeatureVersion(uint32_t current_version, uint32_t required_version,
+                           std::string_view feature) {
+  if (current_version >= required_version) return {};
+  return Status(ErrorCode::kVersionMismatch,
+                fmt::format("{} needs feature version {}, and the cluster has version {}; upgrade "
+                            "every node, and end any hold with 'ridgeway admin upgrade resume'",
+                            feature, required_version, current_version));
+}
+
 }  // namespace ridgeway

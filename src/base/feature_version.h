@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "ridgeway/status.h"
 
@@ -9,12 +10,13 @@
 // of two releases can run together.
 namespace ridgeway {
 
-// The version that this release's clients use, and the newest that its nodes support.
-inline constexpr uint8_t kFeatureVersion = 5;
+// The newest version that this release supports. A feature compares the version in use with its own
+// constant, and never with this one.
+inline constexpr uint8_t kFeatureVersion = 6;
 
-// The stored data of earlier versions is valid in this one, but their messages are not, so a
-// cluster leaves them with a restart of all nodes. Version 1 is release 0.1.0, and versions 2 to 4
-// are development builds between 0.1.0 and 0.2.0.
+// That of release 0.2.0. The stored data of earlier versions is valid in this one, but their
+// messages are not, so a cluster leaves them with a restart of all nodes. Version 1 is release
+// 0.1.0, and versions 2 to 4 are development builds between 0.1.0 and 0.2.0.
 inline constexpr uint8_t kOldestFeatureVersion = 5;
 
 // The versions in which a node can serve clients and work with other nodes.
@@ -29,5 +31,10 @@ struct FeatureVersionRange {
   // was stored before the upgrade, and the controller raises it.
   Status CheckClusterVersion(uint32_t cluster_version) const;
 };
+
+// Fails with version_mismatch, and a message that names `feature`, if `current_version` is below
+// `required_version`.
+Status CheckFeatureVersion(uint32_t current_version, uint32_t required_version,
+                           std::string_view feature);
 
 }  // namespace ridgeway

@@ -2,12 +2,14 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
 
+#include "base/feature_version.h"
 #include "base/ids.h"
 #include "base/name_hash.h"
 #include "protocol/cluster_map.pb.h"
@@ -42,6 +44,11 @@ class ClusterMap {
 
   // Shards are numbered from 1 to this count.
   uint32_t GetShardCount() const { return groups_.empty() ? 0 : groups_.rbegin()->first; }
+
+  // Every member supports this version, and no node that lacks it can become or remain one.
+  uint32_t GetFeatureVersion() const {
+    return std::max<uint32_t>(settings_.feature_version(), kOldestFeatureVersion);
+  }
 
   // Also true for an id that a recovery of the controller has skipped.
   bool IsNodeRevoked(NodeId node) const;

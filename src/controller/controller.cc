@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "protocol/unknown_fields.h"
 
 namespace ridgeway {
 
@@ -28,6 +29,11 @@ void Controller::Apply(LogIndex /*index*/, std::string_view command) {
         Status(ErrorCode::kVersionMismatch,
                fmt::format("the controller's log has format version {}, and this release reads {}",
                            parsed.format_version(), kControllerFormatVersion)));
+  }
+  if (const Status status = CheckFieldsAreKnown(parsed); !status.ok()) {
+    return context_.on_fatal_error(
+        Status(status.code(),
+               "the controller's log has an entry of a later release: " + status.message()));
   }
   RIDGEWAY_CHECK(!parsed.has_delta() || parsed.delta().version() == state_.map().version() + 1);
   state_.Apply(parsed);

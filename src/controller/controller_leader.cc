@@ -207,8 +207,11 @@ void ControllerLeader::StoreIssueTime() {
 
 void ControllerLeader::ScheduleReconciliation() {
   if (reconciliation_timer_.IsRunning()) return;
-  reconciliation_timer_.Start(kReconciliationDelayPerNode * editor_.map().nodes().size(),
-                              [this] { placement_.Reconcile(); });
+  reconciliation_timer_.Start(kReconciliationDelayPerNode * editor_.map().nodes().size(), [this] {
+    // The first shards of a new cluster then start at its version.
+    tracker_.RaiseFeatureVersion();
+    placement_.Reconcile();
+  });
 }
 
 // A node that has just crashed is still recorded as up, and must not count toward a majority.

@@ -132,6 +132,8 @@ void MapEditor::ScheduleFlush() {
 void MapEditor::Flush() {
   flush_timer_.Cancel();
   last_flush_ = loop_.Now();
+  // A report of a later release may have optional fields, which would end the replicas in the log.
+  batch_.DiscardUnknownFields();
   batch_.set_format_version(kControllerFormatVersion);
   if (batch_.has_delta()) batch_.mutable_delta()->set_version(++proposed_version_);
   // A refusal means that the term is over, and this editor with it.

@@ -114,6 +114,7 @@ LocalReplicas::Dependencies ClusterMember::CreateReplicaDependencies() {
               .time = clock_,
               .id = identity_.node(),
               .hash_seed = identity_.cluster().hash_seed(),
+              .newest_feature_version = options_.feature_versions.newest,
               .on_routes_changed =
                   [this](ShardId shard) {
                     if (replicas_.FindLeader(shard) == id()) reporter_.ReportSoon();
@@ -358,6 +359,9 @@ void ClusterMember::OnMapChanged(const pb::MapDelta& change, bool is_snapshot) {
   AdoptRecords(change);
   writer_.OnMapChanged(change, is_snapshot);
   replicas_.OnMapChanged(change);
+  for (const auto& [group, member] : replicas_.members()) {
+    if (member->replica != nullptr) member->replica->AdoptClusterFeatureVersion();
+  }
   reporter_.OnMapChanged();
 }
 

@@ -19,6 +19,7 @@ class ClusterView {
   virtual std::optional<pb::Route> FindRoute(const RouteKey& key) const = 0;
   virtual const RouteFeed& GetRouteFeed() const = 0;
   virtual ShardId GetShardCount() const = 0;
+  virtual uint32_t GetFeatureVersion() const = 0;  // See ClusterMap.
   virtual const HotShardTable& GetHotShards() const = 0;
 
   // The smallest pb::NodeRecord::spare_memory_bytes of the nodes that are up, if any has one.

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/path.h"
+#include "shard/coordination/call_encoding.h"
 #include "shard/coordination/memory_reservation.h"
 #include "shard/coordination/status_resolver.h"
 #include "shard/known_shards.h"
@@ -31,12 +32,6 @@ pb::ShardReply ToAdminReply(const pb::ShardReply& result) {
   pb::ShardReply reply;
   *reply.mutable_admin()->mutable_routes() = result.routes();
   return reply;
-}
-
-ShardReplyCallback ToReplyCallback(raft::CallCallback respond) {
-  return [respond = std::move(respond)](const pb::ShardReply& reply) mutable {
-    respond(std::string_view(reply.SerializeAsString()));
-  };
 }
 
 Coordinator::AdminCallback ToAdminCallback(ShardReplyCallback respond) {
@@ -159,13 +154,15 @@ std::string EncodeFullLogReply(const pb::ShardRequest& request, ShardId shard) {
 
 }  // namespace
 
-void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond) {
-  pb::ShardRequest request;
-  if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      request.kind_case() == pb::ShardRequest::KIND_NOT_SET ||
-      (request.has_command() && request.command().kind_case() == pb::ShardCommand::KIND_NOT_SET)) {
-    return respond(Status(ErrorCode::kInvalidArgument, "the shard request is malformed"));
-  }
+ShardReplyCallback CallService::ToReplyCallback(raft::CallCallback respond) const {
+  return
+      [&state = context_.state, respond = std::move(respond)](const pb::ShardReply& reply) mutable {
+        respond(std::string_view(SerializeWithFeatureVersion(reply, state)));
+      };
+}
+
+void CallService::HandleCall(pb::ShardRequest request, raft::CallCallback respond) {
+  commands_.RaiseFeatureVersion(request.feature_version());
   if (request.has_unanswered_writes_ms()) {
     writes_.handover().OnReport(request.unanswered_writes_ms() * 1ms);
     return respond(std::string_view());
@@ -190,7 +187,7 @@ void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond)
                 request, context_.loop.Now() + GetPrepareTimeout(context_) / 4,
                 ToReplyCallback(std::move(respond)));
           }
-          respond(std::string_view(AnswerRead(request).SerializeAsString()));
+          ToReplyCallback(std::move(respond))(AnswerRead(request));
         }));
   }
   ShardReplyCallback send_reply = ToReplyCallback(std::move(respond));

@@ -29,11 +29,12 @@ class CallService {
         garbage_(context, read_barrier, commands),
         quotas_(context, read_barrier, commands) {}
 
-  void HandleCall(std::string_view bytes, raft::CallCallback respond);
+  void HandleCall(pb::ShardRequest request, raft::CallCallback respond);
 
   QuotaService& quotas() { return quotas_; }
 
  private:
+  ShardReplyCallback ToReplyCallback(raft::CallCallback respond) const;
   pb::ShardReply AnswerRead(const pb::ShardRequest& request) const;
   void HandleCommand(pb::ShardRequest request, ShardReplyCallback respond);
   void RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool needs_admission,

@@ -5,7 +5,9 @@
 #include "base/check.h"
 #include "base/injected_bug.h"
 #include "protocol/request_id.h"
+#include "protocol/unknown_fields.h"
 #include "shard/call_service.h"
+#include "shard/coordination/call_encoding.h"
 #include "shard/cut/cut_store.h"
 #include "shard/heap_compactor.h"
 #include "shard/load/load_tracker.h"
@@ -71,7 +73,10 @@ struct Replica::Components {
             metrics,
             [this](const Partition& partition) { return load.sizer().EstimateBytes(partition); },
             [this] { return trash_index.total().entry_count; },
-            [this] { return trash_index.GetPurgeableBytes(); }},
+            [this] { return trash_index.GetPurgeableBytes(); },
+            [this](uint32_t version) {
+              if (leader) leader->commands.RaiseFeatureVersion(version);
+            }},
         admission(node.loop),
         responder(context, admission),
         read_barrier(group),
@@ -101,13 +106,13 @@ struct Replica::Components {
 
   void ApplyWriteBatch(ByteReader& reader) {
     const WriteBatchHeader header = WriteBatchHeader::Decode(reader);
-    if (!reader.ok()) return ReportUnknownEntry();
+    if (!reader.ok()) return ReportUnknownEntry("the header of a write batch has an unknown flag");
     // After a restart with the clocks set back, running clients still date their writes from here.
     context.node.time.AdvanceIssueTime(header.environment.wall_time_ns / 1000);
     admission.ObserveLeaderDelay(header.queue_delay_ms * 1ms);
     while (!reader.empty()) {
       const auto writes = batch_reader.ReadGroup(reader, header, state);
-      if (writes.empty()) return ReportUnknownEntry();
+      if (writes.empty()) return ReportUnknownEntry("a write has an unknown encoding");
       for (const auto& write : writes) ApplyClientWrite(write, header);
     }
   }
@@ -133,11 +138,24 @@ struct Replica::Components {
     if (applied.began_transaction) leader->coordinator.StartWrite(applied.transaction, request);
   }
 
+  Status CheckCommandIsKnown(const pb::ShardCommand& command) const {
+    RIDGEWAY_RETURN_IF_ERROR(CheckFieldsAreKnown(command));
+    if (command.kind_case() == pb::ShardCommand::KIND_NOT_SET) {
+      return Status(ErrorCode::kVersionMismatch, "the command has no kind");
+    }
+    if (command.raise_feature_version() <= context.node.newest_feature_version) return {};
+    return Status(
+        ErrorCode::kVersionMismatch,
+        fmt::format("it raises the feature version to {}; install a later release on this node",
+                    command.raise_feature_version()));
+  }
+
   // Skipping an entry of a later release would make this replica diverge.
-  void ReportUnknownEntry() const {
+  void ReportUnknownEntry(std::string_view cause) const {
     context.node.on_fatal_error(
         Status(ErrorCode::kVersionMismatch,
-               fmt::format("the log of shard {} has an entry of a later release", state.shard())));
+               fmt::format("the log of shard {} has an entry of a later release: {}", state.shard(),
+                           cause)));
   }
 
   void StartLeader() {
@@ -145,6 +163,7 @@ struct Replica::Components {
         std::make_unique<Leader>(context, responder, read_barrier, resolver, watermark_clock, load);
     state.name_space.SetEffectSink(
         std::bind_front(&Coordinator::GetEffectBuffer, &leader->coordinator));
+    context.raise_feature_version(context.node.cluster.GetFeatureVersion());
   }
 
   void CompleteOfflineCommand(const CommandResult& result) {
@@ -157,7 +176,9 @@ struct Replica::Components {
   void ApplyShardCommand(LogIndex index, std::string_view entry, std::string_view bytes) {
     pb::ShardCommand command;
     RIDGEWAY_CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
-    if (command.kind_case() == pb::ShardCommand::KIND_NOT_SET) return ReportUnknownEntry();
+    if (const Status status = CheckCommandIsKnown(command); !status.ok()) {
+      return ReportUnknownEntry(status.message());
+    }
     const uint64_t last_intent_id = state.last_intent_id;
     const uint64_t migration_count = state.counters.migrations();
     CommandResult result = ApplyCommand(state, command);
@@ -256,11 +277,20 @@ void Replica::HandleReadBatch(const ClientOrigin& origin, std::string_view frame
 }
 
 void Replica::HandleCall(std::string_view request, raft::CallCallback respond) {
-  if (components_->offline_leader) {
-    return components_->offline_leader->HandleCall(request, std::move(respond));
+  if (!components_->leader && !components_->offline_leader) {
+    return respond(Status(ErrorCode::kUnavailable, "not the leader"));
   }
-  if (!components_->leader) return respond(Status(ErrorCode::kUnavailable, "not the leader"));
-  components_->leader->calls.HandleCall(request, std::move(respond));
+  Result<pb::ShardRequest> parsed = ParseShardRequest(request);
+  if (!parsed.ok()) return respond(parsed.status());
+  if (components_->offline_leader) {
+    return components_->offline_leader->HandleCall(*parsed, std::move(respond));
+  }
+  components_->leader->calls.HandleCall(*std::move(parsed), std::move(respond));
+}
+
+void Replica::AdoptClusterFeatureVersion() {
+  const ShardContext& context = components_->context;
+  context.raise_feature_version(context.node.cluster.GetFeatureVersion());
 }
 
 void Replica::HandleCutRequest(const pb::CutRequest& request, CutCallback respond) {
@@ -297,6 +327,7 @@ pb::ShardSummary Replica::GetSummary() const {
   summary.set_is_offline(state.recovery.is_offline());
   summary.set_route_version(summary.is_offline() ? 0 : state.name_space.version_clock());
   *summary.mutable_counters() = state.counters;
+  summary.set_feature_version(state.feature_version);
   summary.set_intent_count(state.intents.intents().size());
   summary.set_transaction_count(state.transactions.size());
   summary.set_can_import(state.CanImport() && !summary.is_offline());
@@ -353,7 +384,7 @@ void Replica::Apply(LogIndex index, std::string_view command) {
   } else if (kind == LogEntryKind::kCommand) {
     components.ApplyShardCommand(index, command, reader.remaining());
   } else {
-    return components.ReportUnknownEntry();
+    return components.ReportUnknownEntry(fmt::format("its kind is {}", static_cast<int>(kind)));
   }
   components.context.node.state_allowance_bytes -=
       static_cast<int64_t>(components.state.GetBytes()) - state_bytes;

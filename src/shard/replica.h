@@ -37,6 +37,9 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
 
   void HandleCall(std::string_view request, raft::CallCallback respond) override;
 
+  // Called when the result of ClusterView::GetFeatureVersion may have risen.
+  void AdoptClusterFeatureVersion();
+
   // Leaders and followers answer it.
   void HandleCutRequest(const pb::CutRequest& request, CutCallback respond);
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "base/feature_version.h"
 #include "base/latency_histogram.h"
 #include "base/memory_budget.h"
 #include "base/space_level.h"
@@ -25,6 +26,7 @@ struct ReplicaContext {
   ClusterTime& time;
   NodeId id = kNoNode;
   uint64_t hash_seed = 0;
+  uint32_t newest_feature_version = kFeatureVersion;  // That this node supports.
 
   // The node updates these three for each replica. A leader refuses imports as it does creates.
   SpaceLevel space_level = SpaceLevel::kAllWrites;

@@ -24,6 +24,9 @@ struct ShardContext {
 
   // See TrashIndex::GetPurgeableBytes.
   std::function<uint64_t()> get_purgeable_bytes = [] { return 0; };
+
+  // Calls CommandRunner::RaiseFeatureVersion if the replica leads.
+  std::function<void(uint32_t)> raise_feature_version = [](uint32_t) {};
 };
 
 }  // namespace ridgeway

@@ -13,11 +13,11 @@ namespace {
 constexpr std::string_view kClientProtocol = "ridgeway-client/";
 constexpr std::string_view kPeerProtocol = "ridgeway-peer/";
 
-// Returns the names for the feature versions from kFeatureVersion down to `oldest_version`, in the
+// Returns the names for the supported feature versions, newest first, in the
 // ALPN wire format: a length byte before each.
-std::string EncodeProtocols(std::string_view protocol, int oldest_version) {
+std::string EncodeProtocols(std::string_view protocol) {
   std::string names;
-  for (int version = kFeatureVersion; version >= oldest_version; --version) {
+  for (int version = kFeatureVersion; version >= kOldestFeatureVersion; --version) {
     const std::string name = fmt::format("{}{}", protocol, version);
     names += static_cast<char>(name.size()) + name;
   }
@@ -26,8 +26,8 @@ std::string EncodeProtocols(std::string_view protocol, int oldest_version) {
 
 int SelectProtocol(SSL* /*session*/, const unsigned char** selected, unsigned char* selected_size,
                    const unsigned char* offered, unsigned int offered_size, void* /*argument*/) {
-  static const std::string supported = EncodeProtocols(kClientProtocol, kOldestFeatureVersion) +
-                                       EncodeProtocols(kPeerProtocol, kOldestFeatureVersion);
+  static const std::string supported =
+      EncodeProtocols(kClientProtocol) + EncodeProtocols(kPeerProtocol);
   const int result =
       SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_size,
                             AsBytes(supported.data()), supported.size(), offered, offered_size);
@@ -116,9 +116,8 @@ OpenSslPointer<SSL> TlsContext::CreateClientSession(StreamProtocol protocol) con
   OpenSslPointer<SSL> session = CreateSession();
   if (session == nullptr) return nullptr;
   SSL_set_connect_state(session.get());
-  const std::string name = protocol == StreamProtocol::kPeer
-                               ? EncodeProtocols(kPeerProtocol, kOldestFeatureVersion)
-                               : EncodeProtocols(kClientProtocol, kFeatureVersion);
+  const std::string name =
+      EncodeProtocols(protocol == StreamProtocol::kPeer ? kPeerProtocol : kClientProtocol);
   RIDGEWAY_CHECK(SSL_set_alpn_protos(session.get(), AsBytes(name.data()), name.size()) == 0);
   return session;
 }

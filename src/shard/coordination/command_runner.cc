@@ -52,6 +52,14 @@ void CommandRunner::Run(const pb::ShardCommand& command, ShardReplyCallback done
                   context_.loop.Now() + GetMaxWaitTime(context_), std::move(done)});
 }
 
+void CommandRunner::RaiseFeatureVersion(uint32_t version) {
+  if (version <= proposed_feature_version_) return;
+  proposed_feature_version_ = version;
+  pb::ShardCommand command;
+  command.set_raise_feature_version(version);
+  Run(command, nullptr);
+}
+
 void CommandRunner::Propose(std::string_view entry, Proposal proposal) {
   proposal.proposal_time = context_.loop.Now();
   const Status status = context_.group.Propose(entry, proposal.priority);

@@ -20,6 +20,9 @@ class CommandRunner {
   // leadership ends first. A command that is too large for the log has the outcome FAILED.
   void Run(const pb::ShardCommand& command, ShardReplyCallback done);
 
+  // `version` is one that the cluster has reached. Each later proposal applies at it or above.
+  void RaiseFeatureVersion(uint32_t version);
+
   // Called for each applied command, in proposal order.
   void OnCommandApplied(std::string_view entry, CommandResult result);
 
@@ -44,6 +47,7 @@ class CommandRunner {
   ConflictQueue& conflicts_;
   std::deque<Proposal> proposed_;
   Duration commit_latency_{};
+  uint32_t proposed_feature_version_ = context_.state.feature_version;
   Task before_retry_ = [] {};
   CallbackGuard guard_;
 };

@@ -1,5 +1,7 @@
 #include "shard/coordination/shard_caller.h"
 
+#include "shard/coordination/call_encoding.h"
+
 namespace ridgeway {
 namespace {
 
@@ -20,8 +22,8 @@ struct ShardCaller::RoutedCall {
 void ShardCaller::Call(ShardId shard, const pb::ShardRequest& request, Duration timeout,
                        ShardReplyCallback done, PeerPriority priority) {
   context_.node.caller.Call(
-      shard, request.SerializeAsString(), priority, timeout,
-      guard_.Wrap([done = std::move(done)](const Result<std::string_view>& bytes) mutable {
+      shard, SerializeWithFeatureVersion(request, context_.state), priority, timeout,
+      guard_.Wrap([this, done = std::move(done)](const Result<std::string_view>& bytes) mutable {
         pb::ShardReply reply;
         if (!bytes.ok() || !reply.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) {
           reply.Clear();
@@ -30,6 +32,7 @@ void ShardCaller::Call(ShardId shard, const pb::ShardRequest& request, Duration 
           reply.set_timed_out(true);
           reply.set_message("the other shard did not answer");
         }
+        context_.raise_feature_version(reply.feature_version());
         done(reply);
       }));
 }

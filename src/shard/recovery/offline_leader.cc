@@ -23,10 +23,8 @@ std::string EncodeRefusal(const std::string& message, ErrorCode error = ErrorCod
 
 }  // namespace
 
-void OfflineLeader::HandleCall(std::string_view bytes, raft::CallCallback respond) {
-  pb::ShardRequest request;
-  if (active_ || !request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      !request.admin().has_repair()) {
+void OfflineLeader::HandleCall(const pb::ShardRequest& request, raft::CallCallback respond) {
+  if (active_ || !request.admin().has_repair()) {
     return respond(Status(ErrorCode::kUnavailable,
                           fmt::format("shard {} is being recovered", context_.state.shard())));
   }
@@ -49,14 +47,16 @@ bool OfflineLeader::HasMemoryForVersions() {
 }
 
 void OfflineLeader::ProposeNextCommand(ActiveRequest& active) {
-  active.is_reclaiming =
-      active.request.reclaims_garbage() && context_.state.name_space.store().HasGarbage();
+  const uint32_t cluster_version = context_.node.cluster.GetFeatureVersion();
   pb::ShardCommand command;
-  if (active.is_reclaiming) {
+  if (context_.state.feature_version < cluster_version) {
+    command.set_raise_feature_version(cluster_version);  // It may have been in the lost log.
+  } else if (active.request.reclaims_garbage() && context_.state.name_space.store().HasGarbage()) {
     command.set_reclaim_entry_count(kReclaimedEntriesPerCommand);
   } else {
     *command.mutable_repair() = active.request;
   }
+  active.is_proposed = command.has_repair();
   const std::string entry = EncodeCommandEntry(command);
   const Status status = context_.group.Propose(entry, raft::ProposalPriority::kPrompt);
   if (status.ok()) return;
@@ -66,7 +66,7 @@ void OfflineLeader::ProposeNextCommand(ActiveRequest& active) {
 
 void OfflineLeader::OnCommandApplied(const pb::ShardReply& result) {
   if (!active_) return;
-  if (active_->is_reclaiming) return ProposeNextCommand(*active_);
+  if (!active_->is_proposed) return ProposeNextCommand(*active_);
   const bool has_succeeded = result.outcome() == pb::ShardReply::OK;
   active_->respond(std::string_view(has_succeeded ? "" : EncodeRefusal(result.message())));
   active_.reset();

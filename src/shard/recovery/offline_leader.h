@@ -12,14 +12,14 @@ class OfflineLeader {
  public:
   explicit OfflineLeader(const ShardContext& context) : context_(context) {}
 
-  void HandleCall(std::string_view bytes, raft::CallCallback respond);
+  void HandleCall(const pb::ShardRequest& request, raft::CallCallback respond);
   void OnCommandApplied(const pb::ShardReply& result);
 
  private:
   struct ActiveRequest {
     pb::RepairRequest request;
     raft::CallCallback respond;
-    bool is_reclaiming = false;
+    bool is_proposed = false;  // Otherwise the pending command is one that must precede it.
   };
 
   void ProposeNextCommand(ActiveRequest& active);

@@ -74,6 +74,7 @@ void UnappliedChanges::AddCommand(const pb::ShardCommand& command) {
     case pb::ShardCommand::kReclaimEntryCount:
     case pb::ShardCommand::kAddTrashTimestamp:
     case pb::ShardCommand::kRaiseMaxKnownShard:
+    case pb::ShardCommand::kRaiseFeatureVersion:
     case pb::ShardCommand::kGarbage:
     case pb::ShardCommand::kQuota:
     case pb::ShardCommand::kReleaseResults:

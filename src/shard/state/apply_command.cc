@@ -118,6 +118,9 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
     case pb::ShardCommand::kRaiseMaxKnownShard:
       state.max_known_shard = std::max(state.max_known_shard, command.raise_max_known_shard());
       break;
+    case pb::ShardCommand::kRaiseFeatureVersion:
+      state.feature_version = std::max(state.feature_version, command.raise_feature_version());
+      break;
     case pb::ShardCommand::kAddTrashTimestamp:
       state.name_space.AddTrashTimestamp(command.add_trash_timestamp().end_sequence(),
                                          command.add_trash_timestamp().wall_time_us());

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/feature_version.h"
 #include "namespace/namespace.h"
 #include "namespace/operations/write_executor.h"
 #include "namespace/repartition.h"
@@ -45,6 +46,12 @@ struct ShardState {
   // too.
   bool IsFenced(const Request& write) const;
 
+  // Leaves the field unset for version 5, so that `message` equals that of release 0.2.0.
+  template <typename Message>
+  void CopyFeatureVersionTo(Message& message) const {
+    if (feature_version > kOldestFeatureVersion) message.set_feature_version(feature_version);
+  }
+
   Namespace name_space;
   WriteExecutor executor;
   RetryTable retries;
@@ -61,6 +68,9 @@ struct ShardState {
   pb::ChangeHistory command_steps;  // With the controller's sequences.
   pb::ChangeHistory quota_changes;
   bool is_boundary_merging_enabled = false;  // See ApplyEnableBoundaryMerging.
+  // Follows the cluster's version through the log. No other version may decide the result of an
+  // entry.
+  uint32_t feature_version = kOldestFeatureVersion;
 };
 
 }  // namespace ridgeway

@@ -8,8 +8,15 @@ namespace ridgeway {
 namespace {
 
 // The first byte of a block. A new encoding takes a new value. The kMetadata blocks come first, and
-// their concatenation is one pb::ShardMetadata.
-enum class BlockKind : uint8_t { kMetadata = 1, kRetryRecords = 2, kEntries = 3 };
+// their concatenation is one pb::ShardMetadata. Above feature version 5, a kFeatureVersion block
+// precedes them. It makes an earlier release refuse the snapshot, where it would ignore new fields
+// of the metadata.
+enum class BlockKind : uint8_t {
+  kMetadata = 1,
+  kRetryRecords = 2,
+  kEntries = 3,
+  kFeatureVersion = 4
+};
 
 constexpr size_t kBlockBytes = 128 << 10;
 
@@ -34,6 +41,11 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
 
   Result<bool> ReadBlock(std::string& block) override {
     block.clear();
+    if (std::exchange(is_first_block_, false) && image_.metadata.feature_version() != 0) {
+      AppendFixed(BlockKind::kFeatureVersion, block);
+      AppendVarint(image_.metadata.feature_version(), block);
+      return true;
+    }
     if (metadata_offset_ == 0 && (!image_.metadata.SerializeToString(&encoded_metadata_) ||
                                   !handover_metadata_.AppendToString(&encoded_metadata_))) {
       return Status(
@@ -63,6 +75,7 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
   EntryTreeWriter tree_writer_;
   std::string encoded_metadata_;
   size_t metadata_offset_ = 0;
+  bool is_first_block_ = true;
 };
 
 class ShardSnapshotLoader final : public raft::SnapshotLoader {
@@ -73,12 +86,21 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
   Status AddBlock(std::string_view block) override {
     ByteReader reader(block);
     const auto kind = reader.ReadFixed<BlockKind>();
-    if (kind > BlockKind::kEntries) {
+    if (kind > BlockKind::kFeatureVersion) {
       return Status(ErrorCode::kVersionMismatch,
                     fmt::format("the snapshot of shard {} has block kind {} of a later release",
                                 shard_, static_cast<int>(kind)));
     }
     switch (kind) {
+      case BlockKind::kFeatureVersion:
+        if (const uint64_t version = reader.ReadVarint(); version > kFeatureVersion) {
+          return Status(
+              ErrorCode::kVersionMismatch,
+              fmt::format("the snapshot of shard {} has feature version {} of a later release",
+                          shard_, version));
+        }
+        if (reader.ok()) return {};
+        break;
       case BlockKind::kMetadata:
         encoded_metadata_.append(reader.remaining());
         return {};
@@ -135,6 +157,7 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     state_.command_steps = metadata.command_steps();
     state_.quota_changes = metadata.quota_changes();
     state_.is_boundary_merging_enabled = metadata.is_boundary_merging_enabled();
+    state_.feature_version = std::max<uint32_t>(metadata.feature_version(), kOldestFeatureVersion);
     on_installed_();
   }
 

@@ -1,4 +1,4 @@
-#include "shard/state/log_entry.h"
+#include "shard/state/command_entry.h"
 #include "simulation/cluster/cluster_fixture.h"
 
 namespace ridgeway::simulation {
@@ -7,6 +7,10 @@ namespace {
 using testing::HasSubstr;
 
 constexpr uint32_t kNextVersion = kFeatureVersion + 1;
+
+void AddUnknownField(google::protobuf::Message& message) {
+  message.GetReflection()->MutableUnknownFields(&message)->AddVarint(/*number=*/9999, 1);
+}
 
 class FeatureVersionTest : public ClusterFixture {
  protected:
@@ -86,6 +90,52 @@ TEST_P(FeatureVersionTest, LoggedWriteWithAnUnknownOperationEndsTheNode) {
   cluster_->GetMachine(1).GetProcess()->GetLoop().Yield(
       [&] { cluster_->FindMember(1)->replicas().FindReplica(kFirstShard)->Apply(0, entry); });
   ExpectExit("an entry of a later release");
+}
+
+TEST_P(FeatureVersionTest, LoggedCommandOfALaterReleaseEndsTheNode) {
+  std::vector<pb::ShardCommand> commands(5);
+  AddUnknownField(*commands[0].mutable_garbage());
+  AddUnknownField(*commands[1].mutable_quota());
+  AddUnknownField(*commands[2].mutable_repair()->add_repairs());
+  commands[3].mutable_begin_export()->set_purpose(static_cast<pb::MigrateRequest::Purpose>(99));
+  commands[4].set_raise_feature_version(kNextVersion);
+  for (const pb::ShardCommand& command : commands) {
+    cluster_->GetMachine(1).GetProcess()->GetLoop().Yield([&] {
+      cluster_->FindMember(1)
+          ->replicas()
+          .FindReplica(kFirstShard)
+          ->Apply(0, EncodeCommandEntry(command));
+    });
+    ASSERT_NO_FATAL_FAILURE(ExpectExit("an entry of a later release"));
+    simulator_.RunFor(1s);
+    cluster_->StartNode(1);
+    ASSERT_TRUE(cluster_->WaitUntilSettled());
+  }
+}
+
+TEST_P(FeatureVersionTest, LoggedMapChangeOfALaterReleaseEndsTheNode) {
+  pb::ControllerCommand command;
+  command.set_format_version(kControllerFormatVersion);
+  command.mutable_delta()->set_version(cluster_->FindMember(1)->map_copy().map().version() + 1);
+  AddUnknownField(*command.mutable_delta()->add_changes());
+  cluster_->GetMachine(1).GetProcess()->GetLoop().Yield([&] {
+    cluster_->FindMember(1)
+        ->replicas()
+        .members()
+        .at(kControllerGroup)
+        ->controller->Apply(0, command.SerializeAsString());
+  });
+  ExpectExit("MapChange has the unknown field 9999");
+}
+
+TEST_P(FeatureVersionTest, RequestWithAnUnknownFieldIsNotLogged) {
+  pb::ControlRequest request;
+  request.mutable_relay()->set_shard(kFirstShard);
+  pb::RepairRequest& repair = *request.mutable_relay()->mutable_request()->mutable_repair();
+  ASSERT_TRUE(cluster_->Control(request).ok());
+  AddUnknownField(repair);
+  EXPECT_FALSE(cluster_->Control(request, 3s).ok());
+  ExpectFilledDirectory("/a");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FeatureVersionTest, GetTestSeeds());
