@@ -9,6 +9,7 @@ option(RIDGEWAY_INJECT_BUGS "Compile the bugs that prove that the checkers can f
 
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
 # Each directory depends only on those before it.

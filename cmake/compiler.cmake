@@ -7,13 +7,20 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 find_program(CCACHE_PROGRAM ccache)
 if(CCACHE_PROGRAM)
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
+  # Without the sloppiness, ccache caches no compilation that uses a precompiled header. Without the
+  # inode cache, it hashes that header's 170 MB for each source file.
+  set(CMAKE_CXX_COMPILER_LAUNCHER
+    env CCACHE_SLOPPINESS=pch_defines,time_macros CCACHE_INODECACHE=1 ${CCACHE_PROGRAM})
 endif()
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 reports -Wrestrict for correct std::string concatenation (GCC bug 105329).
   add_compile_options(-Wno-restrict)
+  # ccache needs this to see a precompiled header in the preprocessor's output.
+  add_compile_options(-fpch-preprocess)
+  # GCC collects garbage only above this heap size in KiB, which most source files never reach.
+  add_compile_options(--param=ggc-min-heapsize=600000)
 endif()
 if(RIDGEWAY_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all)
