@@ -295,6 +295,9 @@ pb::NodeMembership NodeTracker::GetMembership(NodeId node) const {
   const Result<pb::NodeRecord> record = GetMember(node);
   membership.set_is_member(record.ok());
   membership.set_is_draining(record.ok() && record->lifecycle() == pb::NodeRecord::DRAINING);
+  const pb::NodeRecord* const known = editor_.map().FindNode(node);
+  membership.set_is_removed(known != nullptr && known->lifecycle() == pb::NodeRecord::REMOVED &&
+                            !known->is_revoked());
   membership.set_replica_count(absl::c_count_if(editor_.map().groups(), [node](const auto& group) {
     return absl::c_linear_search(GetReplicaNodes(group.second), node);
   }));
