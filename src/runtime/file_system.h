@@ -67,7 +67,7 @@ class File {
 };
 
 // One flat directory: a node's data directory. Creation, renaming and removal are durable only
-// after SyncDirectory. A file that is removed or replaced loses its contents even while it is open.
+// after SyncDirectory. A file that is removed or replaced keeps its contents while it is open.
 // Thread-safe.
 class FileSystem {
  public:

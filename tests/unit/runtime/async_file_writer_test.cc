@@ -8,6 +8,7 @@
 
 #include <array>
 #include <fstream>
+#include <thread>
 
 #include "unit/runtime/io_support.h"
 #include "unit/runtime/temporary_directory.h"
@@ -84,6 +85,16 @@ TEST_F(AsyncFileWriterTest, NoCompletionIsLostAfterAnIdlePoll) {
     }
     loop_->RunOnce(20us);
   }
+}
+
+// The kernel refuses a submission from another thread, as it does one for which it lacks memory.
+TEST_F(AsyncFileWriterTest, RefusedSubmissionNeverRunsAndDoesNotDisableTheWriter) {
+  std::thread([&] {
+    EXPECT_FALSE(writer_->StartWrite(file_.get(), data_.size(), data_, [](int64_t) {}));
+  }).join();
+  WriteAndWait();
+  WriteAndWait();
+  EXPECT_EQ(ReadFully(file_.get(), 0, 2 * data_.size(), path_)->size(), data_.size());
 }
 
 // Exits with 0 if the process gets a writer, and with 1 if not.

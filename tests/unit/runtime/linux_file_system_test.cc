@@ -1,10 +1,16 @@
 #include "runtime/linux/files/linux_file_system.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
+#include <array>
 #include <filesystem>
+#include <future>
 #include <thread>
 
 #include "base/descriptor.h"
@@ -145,6 +151,96 @@ TEST_F(LinuxFileSystemTest, RemovalKeepsTheContentsOfAHardLink) {
   ASSERT_TRUE(files->Remove("a").ok());
   EXPECT_EQ(std::filesystem::file_size(directory + "/link"), 8U << 20);
   EXPECT_TRUE(files->Remove("link").ok());
+}
+
+TEST_F(LinuxFileSystemTest, ReplacedOrRemovedFileKeepsItsContentsForItsReaders) {
+  constexpr size_t kSizeBytes = 15 << 20;
+  const auto files = *OpenLinuxFileSystem(directory);
+  for (const char* name : {"replaced", "removed"}) {
+    ASSERT_TRUE((*files->Open(name, kCreateOrTruncate))->Write(kSizeBytes, "end").ok());
+  }
+  const Descriptor foreign_reader(open((directory + "/replaced").c_str(), O_RDONLY | O_CLOEXEC));
+  auto closed_reader = *files->Open("replaced", kExisting);
+  const auto own_reader = *files->Open("removed", kExisting);
+  ASSERT_TRUE(files->Rename("removed", "replaced").ok() && files->Remove("replaced").ok());
+  closed_reader.reset();
+  EXPECT_EQ(*ReadFully(foreign_reader.get(), kSizeBytes, 10, "replaced"), "end");
+  EXPECT_EQ(*own_reader->Read(kSizeBytes, 10), "end");
+}
+
+TEST_F(LinuxFileSystemTest, LastReaderOfARemovedFileFreesItIncrementally) {
+  const auto files = *OpenLinuxFileSystem(directory);
+  auto reader = *files->Open("a", kCreateOrTruncate);
+  ASSERT_TRUE(reader->Truncate(15 << 20).ok());
+  const Descriptor inode(open((directory + "/a").c_str(), O_PATH | O_CLOEXEC));
+  ASSERT_TRUE(files->Remove("a").ok());
+  reader.reset();
+  struct stat attributes {};
+  ASSERT_EQ(fstat(inode.get(), &attributes), 0);
+  EXPECT_EQ(attributes.st_size, 3 << 20);
+}
+
+Descriptor CreateLockedFile(const std::string& path, int16_t lock_type) {
+  Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  struct flock lock {};
+  lock.l_type = lock_type;
+  EXPECT_EQ(fcntl(file.get(), F_OFD_SETLK, &lock), 0);
+  return file;
+}
+
+// Returns whether `action` ends within `timeout`. Then releases the lock, and waits for `action`.
+bool EndsWhileLocked(Descriptor locked_file, Duration timeout, std::function<void()> action) {
+  const std::future<void> result = std::async(std::launch::async, std::move(action));
+  const bool has_ended = result.wait_for(timeout) == std::future_status::ready;
+  locked_file = {};
+  return has_ended;
+}
+
+TEST_F(LinuxFileSystemTest, OnlyALockOnALogSegmentDelaysTheStart) {
+  const auto open_directory = [&] { EXPECT_TRUE(OpenLinuxFileSystem(directory).ok()); };
+  EXPECT_TRUE(
+      EndsWhileLocked(CreateLockedFile(directory + "/snapshot-1", F_RDLCK), 10s, open_directory));
+  EXPECT_FALSE(
+      EndsWhileLocked(CreateLockedFile(directory + "/log-1", F_RDLCK), 100ms, open_directory));
+}
+
+TEST_F(LinuxFileSystemTest, ForeignLockDoesNotBlockADurableWrite) {
+  EXPECT_TRUE(EndsWhileLocked(CreateLockedFile(directory + "/log-1", F_WRLCK), 10s, [&] {
+    const auto loop = *LinuxEventLoop::Create();
+    const auto files = *OpenLinuxFileSystem(directory + "/data", loop.get());
+    std::filesystem::rename(directory + "/log-1", directory + "/data/log-1");
+    const auto file = *files->Open("log-1", kExisting);
+    file->PreferDirectIo();
+    EXPECT_FALSE(files->StartDurableWrite(*file, 0, std::string(4096, 'a'), [](const Status&) {}));
+  }));
+}
+
+// open(2) allows EINVAL for a misaligned direct read, which ext4 does not return at a file's end.
+void RefuseMisalignedReadsOnThisThread() {
+  auto instructions = std::to_array<sock_filter>(
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pread64, 0, 3),
+       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[3])),
+       BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, 4095, 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EINVAL),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)});
+  const sock_fprog program{instructions.size(), instructions.data()};
+  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L), 0);
+  ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+}
+
+TEST_F(LinuxFileSystemTest, DirectReadStaysAlignedAtTheEndOfAFile) {
+  const auto files = *OpenLinuxFileSystem(directory);
+  ASSERT_TRUE((*files->Open("snapshot", kCreateOrTruncate))->Write(5000, "end").ok());
+  if (!HasDirectIo(directory + "/snapshot")) GTEST_SKIP() << "no direct I/O";
+  const auto file = *files->Open("snapshot", kExisting);
+  file->PreferDirectIo();
+  std::thread([&] {
+    RefuseMisalignedReadsOnThisThread();
+    const Result<std::string> data = file->Read(5000, 10000);
+    ASSERT_TRUE(data.ok()) << data.status().ToString();
+    EXPECT_EQ(*data, "end");
+  }).join();
 }
 
 // Another process on this device may hold the lock, so only mutual exclusion is certain.

@@ -2,13 +2,17 @@
 
 #include <liburing.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <bit>
 #include <csignal>
+#include <system_error>
 
+#include "base/check.h"
 #include "runtime/linux/loop/thread_scheduling.h"
 
 namespace ridgeway {
@@ -57,15 +61,24 @@ AsyncFileWriter::~AsyncFileWriter() {
 
 bool AsyncFileWriter::StartWrite(int descriptor, uint64_t offset, std::span<const char> data,
                                  Callback done) {
-  // A failed submission leaves its request in the only slot. It must never be submitted later, so
-  // the ring is not used again.
-  io_uring_sqe* request = io_uring_get_sqe(ring_.get());
-  if (request == nullptr) return false;
+  // A refused request must never run. The kernel reads the queue only during a submission, so this
+  // request overwrites it.
+  io_uring_sqe* request = std::exchange(refused_request_, nullptr);
+  if (request == nullptr) request = io_uring_get_sqe(ring_.get());
+  RIDGEWAY_CHECK(request != nullptr);
   io_uring_prep_write(request, descriptor, data.data(), data.size(), offset);
   request->rw_flags = RWF_DSYNC;
   io_uring_sqe_set_flags(request, IOSQE_ASYNC);
   if (!is_worker_on_loop_core_.has_value()) is_worker_on_loop_core_ = PinWorkerToLoopCore();
-  if (io_uring_submit(ring_.get()) != 1) return false;
+  const int result = io_uring_submit(ring_.get());
+  if (io_uring_sq_ready(ring_.get()) != 0) {
+    refused_request_ = request;
+    if (std::has_single_bit(++refusal_count_)) {
+      spdlog::warn("event=io_uring_refused_write count={} error=[{}] action=[a thread writes it]",
+                   refusal_count_, std::generic_category().message(-result));
+    }
+    return false;
+  }
   done_ = std::move(done);
   if (*is_worker_on_loop_core_) sched_yield();
   return true;

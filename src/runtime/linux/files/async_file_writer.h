@@ -8,6 +8,7 @@
 #include "runtime/linux/loop/linux_event_loop.h"
 
 struct io_uring;
+struct io_uring_sqe;
 
 namespace ridgeway {
 
@@ -38,6 +39,8 @@ class AsyncFileWriter final : private LinuxEventLoop::Watcher {
 
   LinuxEventLoop& loop_;
   std::unique_ptr<io_uring> ring_;
+  io_uring_sqe* refused_request_ = nullptr;  // Still in the submission queue.
+  uint64_t refusal_count_ = 0;
   Callback done_;
   std::optional<bool> is_worker_on_loop_core_;  // Set at the first write, when the loop is pinned.
 };

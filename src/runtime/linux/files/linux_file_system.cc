@@ -22,6 +22,7 @@
 #include "base/path.h"
 #include "runtime/linux/files/async_file_writer.h"
 #include "runtime/linux/files/device_lease.h"
+#include "runtime/linux/files/direct_io.h"
 #include "runtime/linux/files/file_closer.h"
 #include "runtime/linux/files/original_mark.h"
 
@@ -32,45 +33,17 @@ namespace {
 // They are released after this many bytes, which makes the system call rare.
 constexpr uint64_t kMaxCachedBytes = 8 << 20;
 
-constexpr size_t kDirectIoAlignment = 4096;
+// Only log segments get asynchronous writes, so that a lock on another file cannot delay a start.
+bool IsLogSegment(const std::filesystem::path& path) {
+  return path.filename().native().starts_with("log");
+}
 
-// A file system may discard the blocks that it frees, and a long discard delays every sync.
-constexpr uint64_t kMaxFreedBytesPerCall = 4 << 20;
-
-class AlignedBuffer {
- public:
-  explicit AlignedBuffer(size_t size) { Resize(size); }
-  explicit AlignedBuffer(std::string_view data) { Assign(data); }
-
-  void Assign(std::string_view data) {
-    Resize(data.size());
-    data.copy(GetBytes().data(), data.size());
-  }
-
-  std::span<char> GetBytes() {
-    const size_t padding = -reinterpret_cast<uintptr_t>(storage_.get()) % kDirectIoAlignment;
-    return {&storage_[padding], size_};
-  }
-
- private:
-  // Discards the contents.
-  void Resize(size_t size) {
-    size_ = size;
-    if (size + kDirectIoAlignment <= capacity_) return;
-    capacity_ = size + kDirectIoAlignment;
-    storage_ = std::make_unique_for_overwrite<char[]>(capacity_);
-  }
-
-  size_t size_ = 0;
-  size_t capacity_ = 0;
-  std::unique_ptr<char[]> storage_;
-};
-
-// Waits for the lock of an open file description, which lasts until its last reference is gone.
-bool LockFile(const Descriptor& file, int16_t lock_type) {
+// `command` is F_OFD_SETLK or F_OFD_SETLKW. The lock lasts until the last reference to the open
+// file description is gone. An asynchronous write is one, and can outlive a killed process.
+bool LockFile(const Descriptor& file, int command, int16_t lock_type) {
   struct flock lock {};
   lock.l_type = lock_type;
-  return RetryOnInterrupt([&] { return fcntl(file.get(), F_OFD_SETLKW, &lock); }) == 0;
+  return RetryOnInterrupt([&] { return fcntl(file.get(), command, &lock); }) == 0;
 }
 
 class LinuxFile final : public File {
@@ -83,19 +56,19 @@ class LinuxFile final : public File {
         closer_(std::move(closer)) {}
 
   ~LinuxFile() override {
-    if (std::this_thread::get_id() == loop_thread_) closer_->Close(std::move(descriptor_));
+    if (std::this_thread::get_id() == loop_thread_) {
+      closer_->Close(std::move(descriptor_), path_);
+    } else {
+      std::ignore = CloseFile(std::move(descriptor_), path_);
+    }
   }
 
-  // An asynchronous write can outlive a killed process, and holds this lock until it ends.
-  bool PrepareAsyncWrites() {
-    if (is_direct_ && !is_locked_) is_locked_ = LockFile(descriptor_, F_RDLCK);
-    return is_direct_ && is_locked_;
-  }
+  bool AllowsAsyncWrites() const { return is_direct_ && is_locked_; }
 
   int GetDescriptor() const { return descriptor_.get(); }
 
   Result<std::string> Read(uint64_t offset, size_t byte_count) override {
-    if (is_direct_) return ReadDirect(offset, byte_count);
+    if (is_direct_) return ReadDirect(descriptor_.get(), offset, byte_count, path_);
     Result<std::string> data = ReadFully(descriptor_.get(), offset, byte_count, path_);
     if (data.ok()) ReleaseCachedPages(offset, data->size());
     return data;
@@ -103,7 +76,9 @@ class LinuxFile final : public File {
 
   Status Write(uint64_t offset, std::string_view data) override {
     if (is_direct_) {
-      if ((offset | data.size()) % kDirectIoAlignment == 0) return WriteDirect(offset, data);
+      if ((offset | data.size()) % kDirectIoAlignment == 0) {
+        return WriteDirect(descriptor_.get(), offset, data, path_);
+      }
       is_direct_ = fcntl(descriptor_.get(), F_SETFL, 0) != 0;
     }
     RIDGEWAY_RETURN_IF_ERROR(WriteFully(descriptor_.get(), offset, data, path_));
@@ -120,6 +95,8 @@ class LinuxFile final : public File {
                  std::max(attributes.stx_dio_offset_align, attributes.stx_dio_mem_align) <=
                      kDirectIoAlignment &&
                  fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0;
+    is_locked_ = is_direct_ && closer_ != nullptr && IsLogSegment(path_) &&
+                 LockFile(descriptor_, F_OFD_SETLK, F_RDLCK);
   }
 
   // The flag takes effect only on an empty file, and file systems other than btrfs refuse it.
@@ -198,23 +175,6 @@ class LinuxFile final : public File {
     return result == 0 ? Status() : MakeSystemError(action, path_);
   }
 
-  Result<std::string> ReadDirect(uint64_t offset, size_t byte_count) {
-    const size_t lead_bytes = offset % kDirectIoAlignment;
-    const size_t block_count =
-        (lead_bytes + byte_count + kDirectIoAlignment - 1) / kDirectIoAlignment;
-    AlignedBuffer buffer(block_count * kDirectIoAlignment);
-    const Result<size_t> size =
-        ReadFully(descriptor_.get(), offset - lead_bytes, buffer.GetBytes(), path_);
-    if (!size.ok()) return size.status();
-    const std::string_view blocks(buffer.GetBytes().data(), *size);
-    return std::string(blocks.substr(std::min(lead_bytes, *size), byte_count));
-  }
-
-  Status WriteDirect(uint64_t offset, std::string_view data) {
-    AlignedBuffer buffer(data);
-    return WriteFully(descriptor_.get(), offset, {buffer.GetBytes().data(), data.size()}, path_);
-  }
-
   // Drops the clean pages below `offset`, and starts the writeback of the dirty ones, which the
   // next call drops. It does not wait, and leaves any write error for Sync to report.
   void ReleaseCachedPages(uint64_t offset, size_t transferred_bytes) {
@@ -257,18 +217,18 @@ class LinuxFileSystem final : public FileSystem {
 
   Status Rename(const std::string& old_name, const std::string& new_name) override {
     const std::string path = GetPath(old_name);
-    const Descriptor replaced_file = OpenExisting(new_name);
+    Descriptor replaced_file = OpenExisting(new_name);
     if (renameat(directory_.get(), old_name.c_str(), directory_.get(), new_name.c_str()) != 0) {
       return MakeSystemError("rename", path);
     }
-    return FreeIncrementally(replaced_file);
+    return CloseFile(std::move(replaced_file), path);
   }
 
   Status Remove(const std::string& name) override {
     const std::string path = GetPath(name);
-    const Descriptor removed_file = OpenExisting(name);
+    Descriptor removed_file = OpenExisting(name);
     if (unlinkat(directory_.get(), name.c_str(), 0) != 0) return MakeSystemError("remove", path);
-    return FreeIncrementally(removed_file);
+    return CloseFile(std::move(removed_file), path);
   }
 
   Result<std::vector<std::string>> ListFiles() override {
@@ -310,7 +270,7 @@ class LinuxFileSystem final : public FileSystem {
   bool StartDurableWrite(File& file, uint64_t offset, std::string_view data,
                          WriteCallback done) override {
     auto& linux_file = static_cast<LinuxFile&>(file);
-    if (async_writer_ == nullptr || !linux_file.PrepareAsyncWrites() ||
+    if (async_writer_ == nullptr || !linux_file.AllowsAsyncWrites() ||
         (offset | data.size()) % kDirectIoAlignment != 0) {
       return false;
     }
@@ -323,7 +283,16 @@ class LinuxFileSystem final : public FileSystem {
   // A late write of the directory's previous owner must not replace one of this process.
   Status WaitForAsyncWrites() {
     RIDGEWAY_ASSIGN_OR_RETURN(names, ListFiles());
-    for (const std::string& name : names) LockFile(OpenExisting(name), F_WRLCK);
+    for (const std::string& name : names) {
+      if (!IsLogSegment(name)) continue;
+      const Descriptor file = OpenExisting(name);
+      if (LockFile(file, F_OFD_SETLK, F_WRLCK) || (errno != EAGAIN && errno != EACCES)) continue;
+      spdlog::warn(
+          "event=waiting_for_file_lock path={} message=[a write of the previous process is in "
+          "flight, or another program holds an fcntl lock]",
+          QuoteText(GetPath(name)));
+      if (!LockFile(file, F_OFD_SETLKW, F_WRLCK)) return MakeSystemError("lock a file in", path_);
+    }
     return {};
   }
 
@@ -347,21 +316,6 @@ class LinuxFileSystem final : public FileSystem {
 
   Descriptor OpenExisting(const std::string& name) const {
     return Descriptor(openat(directory_.get(), name.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
-  }
-
-  // Shrinks a large `file` that has lost its last name. Closing it frees the rest.
-  Status FreeIncrementally(const Descriptor& file) {
-    struct stat attributes {};
-    if (!file.IsOpen() || fstat(file.get(), &attributes) != 0 || attributes.st_nlink > 0) return {};
-    uint64_t size_bytes = attributes.st_size;
-    if (size_bytes <= kMaxFreedBytesPerCall) return {};
-    // Otherwise a power loss could bring back the name of a truncated file.
-    RIDGEWAY_RETURN_IF_ERROR(SyncDirectory());
-    while (size_bytes > kMaxFreedBytesPerCall) {
-      size_bytes -= kMaxFreedBytesPerCall;
-      if (ftruncate(file.get(), size_bytes) != 0) break;
-    }
-    return {};
   }
 
   std::string GetPath(const std::string& name) const { return path_ + "/" + name; }
