@@ -30,8 +30,12 @@ BIO_METHOD* CreateMethod() {
     return FinishTransfer(bio, result, BIO_FLAGS_READ);
   });
   BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
-    return FinishTransfer(bio, send(GetSocket(bio).descriptor.get(), data, size, MSG_NOSIGNAL),
-                          BIO_FLAGS_WRITE);
+    const int descriptor = GetSocket(bio).descriptor.get();
+    const int result =
+        FinishTransfer(bio, send(descriptor, data, size, MSG_NOSIGNAL), BIO_FLAGS_WRITE);
+    if (result >= 0 || BIO_should_retry(bio) != 0) return result;
+    shutdown(descriptor, SHUT_RDWR);
+    return size;
   });
   BIO_meth_set_ctrl(
       method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });

@@ -13,7 +13,9 @@ struct StreamSocket {
 };
 
 // Makes `session` use `socket`, which must outlive it. Unlike OpenSSL's socket BIO, this one never
-// raises SIGPIPE, which a library cannot ask its host program to ignore.
+// raises SIGPIPE, which a library cannot ask its host program to ignore. A failed send shuts the
+// socket down and counts as done: OpenSSL allows no read after a failed write, and the socket may
+// hold an alert with the cause. The read that follows those bytes reports the failure.
 void AttachSocketBio(SSL& session, StreamSocket& socket);
 
 }  // namespace ridgeway

@@ -129,7 +129,7 @@ void TlsConnection::FreeEmptyBuffers() {
 }
 
 void TlsConnection::NotifyClose() {
-  if (!is_established_ || loop_ == nullptr || loop_->IsInherited()) return;
+  if (!is_established_ || write_error_ || loop_ == nullptr || loop_->IsInherited()) return;
   SSL_shutdown(session_.get());
   ClearErrorQueue();
 }
@@ -189,6 +189,10 @@ TlsConnection::ReadResult TlsConnection::ReadMessages(size_t max_bytes) {
     return DispatchMessages(*state) == ReadResult::kDetached ? ReadResult::kDetached
                                                              : ReadResult::kHasMore;
   }
+  if (write_error_) {
+    Fail(ConnectionError(*write_error_));  // The handler may destroy the member.
+    return ReadResult::kDetached;
+  }
   size_t read_bytes = 0;
   for (size_t count = 0; count < kMaxRecordsPerIteration && read_bytes < max_bytes; ++count) {
     ClearErrorQueue();
@@ -243,13 +247,21 @@ void TlsConnection::Flush() {
 }
 
 void TlsConnection::WriteOutput() {
+  if (write_error_) output_ = {};
   for (size_t count = 0; count < kMaxRecordsPerIteration && GetQueuedBytes() > 0; ++count) {
-    const std::string_view record = output_.GetBytes().substr(0, kMaxRecordBytes);
+    const size_t blocked_bytes = std::exchange(blocked_record_bytes_, 0);
+    const std::string_view record =
+        output_.GetBytes().substr(0, blocked_bytes != 0 ? blocked_bytes : kMaxRecordBytes);
     ClearErrorQueue();
     const int size = SSL_write(session_.get(), record.data(), record.size());
     if (size <= 0) {
-      if (IsRetryable(SSL_get_error(session_.get(), size))) break;
-      // The read path reports the failure, after any alert that explains it.
+      const int ssl_error = SSL_get_error(session_.get(), size);
+      if (IsRetryable(ssl_error)) {
+        blocked_record_bytes_ = record.size();
+        break;
+      }
+      // No callback may run here. The shutdown wakes the read path, which reports the failure.
+      write_error_ = DescribeFailure(ssl_error);
       shutdown(socket_.descriptor.get(), SHUT_RDWR);
       output_ = {};
       break;

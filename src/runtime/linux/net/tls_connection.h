@@ -132,6 +132,8 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
   OutputMessageBuffer output_;
   size_t backpressure_bytes_ = SIZE_MAX;
   size_t max_message_bytes_ = SIZE_MAX;
+  size_t blocked_record_bytes_ = 0;  // The length with which SSL_write must be repeated, or 0.
+  std::optional<ConnectionError> write_error_;  // After it, OpenSSL allows no I/O.
   uint64_t record_count_ = 0;
   uint32_t watched_events_ = 0;
   bool is_established_ = false;

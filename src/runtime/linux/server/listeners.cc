@@ -7,21 +7,17 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "runtime/linux/net/socket.h"
+#include "runtime/linux/server/port_group.h"
 
 namespace ridgeway {
 namespace {
 
 constexpr int kListenBacklog = 65535;  // The kernel caps it at net.core.somaxconn.
 
-// The first listener binds exclusively, so that it cannot join the group of another process.
-Result<Descriptor> OpenListener(const Address& address, bool is_first) {
-  Result<Descriptor> socket = OpenSocket(GetFamily(address), SOCK_STREAM);
+Result<Descriptor> OpenListener(const PortGroup& group) {
+  Result<Descriptor> socket = group.AddSocket();
   if (!socket.ok()) return socket;
-  SetSocketOption(*socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  SetSocketOption(*socket, SOL_SOCKET, SO_REUSEPORT, is_first ? 0 : 1);
-  RIDGEWAY_RETURN_IF_ERROR(BindSocket(*socket, address));
-  SetSocketOption(*socket, SOL_SOCKET, SO_REUSEPORT, 1);
-  const std::string text = address.ToString();
+  const std::string text = GetLocalAddress(*socket).ToString();
   if (listen(socket->get(), kListenBacklog) != 0) return MakeSystemError("listen on", text);
   return socket;
 }
@@ -47,8 +43,9 @@ bool AttachSteeringProgram(const Descriptor& listener) {
 }  // namespace
 
 Result<Listeners> OpenListeners(const Address& address) {
-  RIDGEWAY_ASSIGN_OR_RETURN(clients, OpenListener(address, /*is_first=*/true));
-  RIDGEWAY_ASSIGN_OR_RETURN(peers, OpenListener(GetLocalAddress(clients), /*is_first=*/false));
+  RIDGEWAY_ASSIGN_OR_RETURN(group, PortGroup::Reserve(address, SOCK_STREAM));
+  RIDGEWAY_ASSIGN_OR_RETURN(clients, OpenListener(group));
+  RIDGEWAY_ASSIGN_OR_RETURN(peers, OpenListener(group));
   // Without the program the kernel selects by hash, which is correct too.
   (void)AttachSteeringProgram(clients);
   return Listeners{std::move(clients), std::move(peers)};
