@@ -57,7 +57,7 @@ class AsyncBackend : public Backend {
     return py::int_(token);
   }
 
-  void Post(Task task) override { context_->impl().loop().Post(std::move(task)); }
+  void Post(Task task) override { context_->impl().Post(std::move(task)); }
 
   // The operation sends nothing further. Does nothing for a finished operation.
   void Cancel(uint64_t token) {

@@ -36,7 +36,7 @@ bool BlockingDriver::Wait(absl::FunctionRef<void()> start, Waiter& waiter, bool 
   std::unique_lock lock(mutex_);
   waiter.start = &start;
   waiters_.push_back(&waiter);
-  if (is_driving_) context_->impl().loop().Post([] {});  // Ends the driver's sleep.
+  if (is_driving_) context_->impl().Post([] {});  // Ends the driver's sleep.
 
   std::exception_ptr check_failure;
   auto check_at = std::chrono::steady_clock::now() + kInterruptCheckInterval;
@@ -68,7 +68,7 @@ bool BlockingDriver::Wait(absl::FunctionRef<void()> start, Waiter& waiter, bool 
   std::erase(waiters_, &waiter);
   if (waiter.is_abandoned) {
     has_abandoned_calls_ = true;
-    if (is_driving_) context_->impl().loop().Post([] {});
+    if (is_driving_) context_->impl().Post([] {});
   }
   WakeNextDriver();
   if (check_failure) std::rethrow_exception(check_failure);
@@ -86,7 +86,7 @@ void BlockingDriver::DriveLoop(std::unique_lock<std::mutex>& lock, const Waiter&
   const bool has_abandoned_calls = std::exchange(has_abandoned_calls_, false);
   lock.unlock();
   if (has_abandoned_calls) client_->core().dispatcher().FailAbandonedCalls();
-  context_->impl().loop().RunOnce(kInterruptCheckInterval);
+  context_->impl().RunOnce(kInterruptCheckInterval);
   lock.lock();
   is_driving_ = false;
 }

@@ -1,11 +1,16 @@
 #include <algorithm>
+#include <map>
+#include <tuple>
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "client/calls/call_scheduler.h"
 #include "client/client_factory.h"
 #include "client/context_impl.h"
+#include "runtime/linux/client/client_network.h"
 #include "runtime/linux/client/file_host_cache.h"
 #include "runtime/linux/client/shared_ticket.h"
+#include "runtime/linux/loop/linux_event_loop.h"
 #include "runtime/linux/net/seed_resolver.h"
 
 namespace ridgeway {
@@ -13,6 +18,7 @@ namespace {
 
 // The context whose Start created this thread. Reading Impl::thread_ here would race with Start.
 thread_local const ClientContext* started_context = nullptr;
+thread_local ContextFactory* context_factory = nullptr;
 
 constexpr Duration kResolutionInterval = 3s;
 constexpr Duration kMaxSeedAgeAtOpen = 1s;
@@ -37,9 +43,44 @@ HostCacheFactory CreateHostCacheFactory(const ClientConfig& config) {
   };
 }
 
-}  // namespace
+class LinuxContext final : public ClientContext::Impl {
+ public:
+  explicit LinuxContext(std::unique_ptr<LinuxEventLoop> loop) : loop_(std::move(loop)) {}
 
-Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(
+  EventLoop& loop() override { return *loop_; }
+
+  void Run() override {
+    // An application's callback may compute or block for seconds before it starts the next call.
+    loop_->DisableTimeCache();
+    loop_->Run();
+  }
+  void RunOnce(Duration max_wait) override { loop_->RunOnce(max_wait); }
+  void Stop() override { loop_->Stop(); }
+  void Post(Task task) override { loop_->Post(std::move(task)); }
+
+  Result<std::unique_ptr<AsyncClient>> OpenClient(
+      const ClientConfig& config, const std::shared_ptr<CredentialFile>& credential_file,
+      const std::function<bool()>& is_interrupted) override;
+
+ private:
+  // What the clients with the same seeds, credentials file and initial credentials share.
+  struct Cluster {
+    std::shared_ptr<SeedResolver> seeds;
+    std::unique_ptr<ClientNetwork> network;
+    std::shared_ptr<HostCache> host_cache;  // May be null.
+  };
+  using ClusterKey = std::tuple<std::vector<std::string>, std::string, std::string, bool, size_t>;
+
+  Result<Cluster> OpenCluster(const ClientConfig& config, Credentials credentials,
+                              const std::shared_ptr<CredentialFile>& credential_file,
+                              const std::function<bool()>& is_interrupted);
+
+  std::unique_ptr<LinuxEventLoop> loop_;
+  const std::shared_ptr<CallScheduler> scheduler_ = std::make_shared<CallScheduler>(*loop_);
+  std::map<ClusterKey, Cluster> clusters_;
+};
+
+Result<LinuxContext::Cluster> LinuxContext::OpenCluster(
     const ClientConfig& config, Credentials credentials,
     const std::shared_ptr<CredentialFile>& credential_file,
     const std::function<bool()>& is_interrupted) {
@@ -59,7 +100,7 @@ Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(
   return Cluster{resolver, *std::move(network), std::move(host_cache)};
 }
 
-Result<std::unique_ptr<AsyncClient>> ClientContext::Impl::OpenClient(
+Result<std::unique_ptr<AsyncClient>> LinuxContext::OpenClient(
     const ClientConfig& config, const std::shared_ptr<CredentialFile>& credential_file,
     const std::function<bool()>& is_interrupted) {
   RIDGEWAY_ASSIGN_OR_RETURN(credentials, credential_file->LoadOrFallBack());
@@ -81,17 +122,24 @@ Result<std::unique_ptr<AsyncClient>> ClientContext::Impl::OpenClient(
                            CreateSeeds(config.seeds, cluster.seeds), config);
 }
 
+}  // namespace
+
+void SetContextFactory(ContextFactory* factory) { context_factory = factory; }
+
 Result<std::unique_ptr<AsyncClient>> AsyncClient::Open(ClientContext& context,
                                                        const ClientConfig& config) {
-  return context.impl().OpenClient(config,
-                                   std::make_shared<CredentialFile>(config.credential_path));
+  return context.impl().OpenClient(config, std::make_shared<CredentialFile>(config.credential_path),
+                                   /*is_interrupted=*/nullptr);
 }
 
 Result<std::unique_ptr<ClientContext>> ClientContext::Create() {
+  if (context_factory != nullptr) {
+    return std::unique_ptr<ClientContext>(new ClientContext(context_factory->CreateContext()));
+  }
   Result<std::unique_ptr<LinuxEventLoop>> loop = LinuxEventLoop::Create();
   if (!loop.ok()) return loop.status();
   return std::unique_ptr<ClientContext>(
-      new ClientContext(std::make_unique<Impl>(*std::move(loop))));
+      new ClientContext(std::make_unique<LinuxContext>(*std::move(loop))));
 }
 
 ClientContext::ClientContext(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
@@ -102,9 +150,7 @@ ClientContext::~ClientContext() {
 
 void ClientContext::Run() {
   if (started_context != this && impl_->thread_.joinable()) impl_->thread_.join();
-  // An application's callback may compute or block for seconds before it starts the next call.
-  impl_->loop().DisableTimeCache();
-  impl_->loop().Run();
+  impl_->Run();
 }
 
 void ClientContext::Start() {
@@ -122,11 +168,11 @@ void ClientContext::Start() {
 void ClientContext::Stop() {
   // A second request would stay queued, and end the next run of the loop.
   const bool has_thread = started_context == this || impl_->thread_.joinable();
-  if (!has_thread || !impl_->is_thread_stopping_.exchange(true)) impl_->loop().Stop();
+  if (!has_thread || !impl_->is_thread_stopping_.exchange(true)) impl_->Stop();
   if (started_context != this && impl_->thread_.joinable()) impl_->thread_.join();
 }
 
-void ClientContext::Post(std::function<void()> task) { impl_->loop().Post(std::move(task)); }
+void ClientContext::Post(std::function<void()> task) { impl_->Post(std::move(task)); }
 
 ClientContext::TimerId ClientContext::StartTimer(std::chrono::nanoseconds delay,
                                                  std::function<void()> task) {

@@ -4,6 +4,9 @@
 
 namespace ridgeway {
 
+// The program `ridgeway`, with all commands below.
+Program DescribeRidgewayProgram();
+
 void AddEntryCommands(Command& root);       // lookup, create, update, mv, rm, mkdir, rmdir
 void AddScanCommands(Command& root);        // ls, find, du, export
 void AddImportCommand(Command& root);       // import

@@ -1,10 +1,10 @@
 #include "cli/transfer/importer.h"
 
 #include <span>
-#include <thread>
 
 #include "base/errors.h"
 #include "base/path.h"
+#include "cli/environment.h"
 #include "cli/progress_bar.h"
 #include "cli/transfer/batch_limiter.h"
 #include "cli/transfer/bounded_queue.h"
@@ -218,12 +218,12 @@ void RunFileStage(Client& client, const ImportOptions& options, BoundedQueue<Bat
     limiter.StartBatch();  // Before Pop, so that the batches start in the order of their lines.
     const std::optional<Batch> batch = batches.Pop();
     has_batch = batch.has_value();
-    const auto started_at = std::chrono::steady_clock::now();
+    const auto started_at = GetEnvironment().Now();
     if (has_batch && !tracker.should_abort()) {
       (options.update ? UpdateFiles : CreateFiles)(client, batch->files, options, tracker);
       progress.AddEntries(batch->files.size());
     }
-    limiter.FinishBatch(std::chrono::steady_clock::now() - started_at);
+    limiter.FinishBatch(GetEnvironment().Now() - started_at);
   }
 }
 
@@ -245,15 +245,14 @@ Result<ImportSummary> ImportEntries(const ClientConfig& config, RecordSource& so
   BoundedQueue<Chunk> chunks(2);
   BoundedQueue<Batch> batches(4 * kMaxChunkRecordCount / kMaxBatchRecordCount);
   BatchLimiter limiter(clients.size(), config.timeout);
-  {
-    std::vector<std::jthread> threads;
-    threads.emplace_back([&] { RunDirectoryStage(*creator, spreader, chunks, batches, progress); });
-    for (const auto& client : clients) {
-      threads.emplace_back(
-          [&] { RunFileStage(*client, options, batches, limiter, tracker, progress); });
-    }
-    RunParserStage(source, chunks, tracker);
+  std::vector<std::function<void()>> stages = {
+      [&] { RunParserStage(source, chunks, tracker); },
+      [&] { RunDirectoryStage(*creator, spreader, chunks, batches, progress); }};
+  for (const auto& client : clients) {
+    stages.emplace_back(
+        [&] { RunFileStage(*client, options, batches, limiter, tracker, progress); });
   }
+  GetEnvironment().RunPipeline(stages);
   tracker.PrintWarnings();
   return ImportSummary{.status = tracker.GetStatus(),
                        .has_stopped_early = tracker.should_stop(),

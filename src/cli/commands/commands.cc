@@ -1,0 +1,13 @@
+#include "cli/commands/commands.h"
+
+namespace ridgeway {
+
+Program DescribeRidgewayProgram() {
+  return {"ridgeway",
+          "Ridgeway: a replicated metadata service.",
+          {AddEntryCommands, AddScanCommands, AddImportCommand, AddBackupCommands, AddTrashCommands,
+           AddGarbageCommands, AddQuotaCommands, AddStatusCommand, AddTopCommand, AddAdminCommands,
+           AddCredentialCommands, AddDeploymentCommands}};
+}
+
+}  // namespace ridgeway
