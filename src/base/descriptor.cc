@@ -23,23 +23,16 @@ Status MakeSystemError(std::string_view action, std::string_view object) {
 Result<std::string> ReadFully(int descriptor, uint64_t offset, size_t byte_count,
                               std::string_view name) {
   std::string data(byte_count, '\0');
-  const Result<size_t> size = ReadFully(descriptor, offset, data, name);
-  if (!size.ok()) return size.status();
-  data.resize(*size);
-  return data;
-}
-
-Result<size_t> ReadFully(int descriptor, uint64_t offset, std::span<char> buffer,
-                         std::string_view name) {
   size_t size = 0;
-  while (size < buffer.size()) {
+  while (size < byte_count) {
     const ssize_t result = RetryOnInterrupt(
-        [&] { return pread(descriptor, &buffer[size], buffer.size() - size, offset + size); });
+        [&] { return pread(descriptor, &data[size], byte_count - size, offset + size); });
     if (result < 0) return MakeSystemError("read", name);
     if (result == 0) break;
     size += result;
   }
-  return size;
+  data.resize(size);
+  return data;
 }
 
 Status WriteFully(int descriptor, uint64_t offset, std::string_view data, std::string_view name) {

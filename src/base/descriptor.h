@@ -49,8 +49,6 @@ Status MakeSystemError(std::string_view action, std::string_view object = {});
 // fewer than `byte_count` bytes only at the end of the file.
 Result<std::string> ReadFully(int descriptor, uint64_t offset, size_t byte_count,
                               std::string_view name);
-Result<size_t> ReadFully(int descriptor, uint64_t offset, std::span<char> buffer,
-                         std::string_view name);
 Status WriteFully(int descriptor, uint64_t offset, std::string_view data, std::string_view name);
 
 // Makes the entry of `path` in its parent directory durable.

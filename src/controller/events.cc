@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/locale/encoding_utf.hpp>
+
 #include "base/path.h"
 #include "protocol/frame.h"
 
@@ -13,6 +15,12 @@ void RemoveOldEvents(std::deque<pb::Event>& events, size_t max_count, size_t& tr
                                                          : events.begin();
     tree_event_count -= IsTreeEvent(*oldest) ? 1 : 0;
     events.erase(oldest);
+  }
+}
+
+void EscapeInvalidText(pb::Event& event) {
+  for (std::string* text : {event.mutable_description(), event.mutable_reason()}) {
+    if (boost::locale::conv::utf_to_utf<char>(*text) != *text) *text = QuoteText(*text);
   }
 }
 

@@ -13,6 +13,10 @@ inline bool IsTreeEvent(const pb::Event& event) { return event.kind().starts_wit
 // able to displace all others, so those go first while they are more than half.
 void RemoveOldEvents(std::deque<pb::Event>& events, size_t max_count, size_t& tree_event_count);
 
+// Quotes a description or a reason that is not UTF-8. A replica of release 0.2.0 declares them as
+// `string`, and would abort on the command.
+void EscapeInvalidText(pb::Event& event);
+
 // Writes `event` to the process's log.
 void LogEvent(const pb::Event& event);
 

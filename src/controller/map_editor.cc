@@ -60,6 +60,7 @@ void MapEditor::RecordEvent(std::string kind, std::string description, std::stri
 }
 
 void MapEditor::RecordEvent(pb::Event event) {
+  EscapeInvalidText(event);
   if (!AdmitEdit(event.ByteSizeLong())) return;
   *batch_.add_events() = std::move(event);
   ScheduleFlush();
