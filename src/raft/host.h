@@ -21,6 +21,8 @@
 
 namespace ridgeway::raft {
 
+class FileRepairer;
+
 struct HostOptions {
   NodeId node = kNoNode;  // The local node.
   Options raft;
@@ -113,6 +115,7 @@ class Host {
   virtual std::vector<GroupStatus> GetGroupStatuses() const = 0;
 
   virtual const SharedLog& GetLog() const = 0;
+  virtual FileRepairer& GetFileRepairer() = 0;
 
   // Sends this node's `budget` to the leaders of its groups. Call it several times a second.
   virtual void PublishMemoryBudget(const MemoryBudget& budget) = 0;

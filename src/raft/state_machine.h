@@ -23,6 +23,10 @@ class SnapshotSource {
   // encrypts a block in one slice, so a block should have at most about 128 KiB.
   virtual Result<bool> ReadBlock(std::string& block) = 0;
 
+  // Returns a value that is equal on all replicas at one log index. No ReadBlock may precede or
+  // follow it. The default hashes the blocks.
+  virtual uint64_t ComputeDigest();
+
   // Runs on the event loop, while the state machine exists. Returns true if the view keeps more
   // memory from being freed than the node can spare.
   virtual bool ExceedsMemoryLimit() const { return false; }

@@ -43,6 +43,7 @@ Result<std::string> ReadCopy(FileSystem& file_system, const std::string& name,
                              uint32_t format_version) {
   auto file = file_system.Open(name, FileSystem::OpenMode::kExisting);
   if (!file.ok()) return file.status();
+  (*file)->PreferDirectIo();  // The page cache would hide damage on the disk.
   const auto size_bytes = (*file)->GetSize();
   if (!size_bytes.ok()) return size_bytes.status();
   const auto bytes =
@@ -80,6 +81,10 @@ Status CombineReadErrors(const Status& primary, const Status& second) {
 
 }  // namespace
 
+std::array<std::string, 2> GetCopyNames(const std::string& name) {
+  return {name + kSecondCopySuffix, name};
+}
+
 Status WriteAtomicFile(FileSystem& file_system, const std::string& name, uint32_t format_version,
                        std::string_view contents) {
   if (contents.size() > kMaxAtomicFileBytes) {
@@ -95,7 +100,7 @@ Status WriteAtomicFile(FileSystem& file_system, const std::string& name, uint32_
 Status OverwriteAtomicFile(FileSystem& file_system, const std::string& name,
                            uint32_t format_version,
                            absl::FunctionRef<std::string(size_t max_bytes)> make_contents) {
-  std::array names = {name + kSecondCopySuffix, name};
+  std::array names = GetCopyNames(name);
   const Result<std::string> primary = ReadCopy(file_system, name, format_version);
   if (!primary.ok() && primary.code() != ErrorCode::kVersionMismatch) std::swap(names[0], names[1]);
   std::vector<std::unique_ptr<File>> files;
@@ -136,6 +141,21 @@ Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& n
   if (!second.ok()) return CombineReadErrors(primary.status(), second.status());
   RepairCopy(file_system, name, format_version, *second, primary.status());
   return second;
+}
+
+void AddAtomicFileChecks(
+    FileSystem& file_system, const std::string& name,
+    const std::function<void(const std::string&, const Status&)>& report_failure,
+    std::vector<FileCheck>& checks) {
+  for (const std::string& copy_name : GetCopyNames(name)) {
+    const auto verify_copy = [&file_system, copy_name]() -> Result<bool> {
+      // The version is compared last, so a copy with any version has a valid checksum.
+      const Status status = ReadCopy(file_system, copy_name, /*format_version=*/0).status();
+      if (status.ok() || status.code() == ErrorCode::kVersionMismatch) return false;
+      return status;
+    };
+    checks.push_back({0, verify_copy, std::bind_front(report_failure, copy_name)});
+  }
 }
 
 Status PublishFile(FileSystem& file_system, File& file, const std::string& name) {

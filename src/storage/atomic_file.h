@@ -2,12 +2,16 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "ridgeway/status.h"
 #include "runtime/file_system.h"
+#include "storage/file_check.h"
 
 // Small checksummed files that are replaced as a whole, and stored twice: as `name`, the primary,
 // and as `name` + kSecondCopySuffix. All functions block.
@@ -17,6 +21,9 @@ namespace ridgeway {
 inline constexpr size_t kMaxAtomicFileBytes = INT32_MAX;
 inline constexpr const char* kTemporaryFileSuffix = ".tmp";
 inline constexpr const char* kSecondCopySuffix = ".copy";
+
+// Returns the names of both copies of the file `name`, in the order in which they are replaced.
+std::array<std::string, 2> GetCopyNames(const std::string& name);
 
 // Durably replaces both copies of the file `name`. A crash or an error leaves the old or the new
 // contents. The second copy is replaced first, so it is never older than the primary.
@@ -35,6 +42,12 @@ Status OverwriteAtomicFile(FileSystem& file_system, const std::string& name,
 // both are missing, with the I/O error if one is unreadable, and with corruption otherwise.
 Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& name,
                                    uint32_t format_version);
+
+// Appends a check of each copy of the file `name`. `report_failure` gets the name of the copy.
+void AddAtomicFileChecks(
+    FileSystem& file_system, const std::string& name,
+    const std::function<void(const std::string&, const Status&)>& report_failure,
+    std::vector<FileCheck>& checks);
 
 // Syncs `file`, renames it from `name` + ".tmp" to `name`, and syncs the directory.
 Status PublishFile(FileSystem& file_system, File& file, const std::string& name);

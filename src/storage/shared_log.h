@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,6 +18,8 @@
 #include "ridgeway/status.h"
 #include "runtime/event_loop.h"
 #include "runtime/file_system.h"
+#include "storage/damage_registry.h"
+#include "storage/file_check.h"
 
 namespace ridgeway {
 
@@ -134,6 +137,10 @@ class SharedLog {
   virtual LogSequence Append(GroupId group, LogIndex index, uint64_t term, uint8_t type,
                              std::string_view data) = 0;
 
+  // Stores `entries`, which are the last ones of `group`, once more. One commit takes them all, so
+  // no crash leaves only a prefix.
+  virtual void RewriteEntries(GroupId group, std::span<const LogEntry> entries) = 0;
+
   virtual LogSequence SetHardState(GroupId group, const LogHardState& hard_state) = 0;
 
   // Discards the entries up to `index`, which becomes the base, and keeps any later ones. Does
@@ -167,6 +174,17 @@ class SharedLog {
   // Also not empty if IsBulkLoading and the snapshots are behind; see wal::BulkLoadLimiter. Then,
   // and on a nearly full disk, the oldest segment is the oldest that is not packed.
   virtual std::vector<GroupId> GetPinningGroups() const = 0;
+
+  // Returns a check of each segment and of the manifest. They must not outlive the log. It rewrites
+  // a damaged manifest, ends a damaged segment, and removes that once it is obsolete.
+  virtual std::vector<FileCheck> CreateFileChecks() = 0;
+
+  // Returns, in sorted order, the groups whose entries keep a damaged segment in use. Empty while
+  // a damaged segment is still being written.
+  virtual std::vector<GroupId> GetGroupsPinningDamage() const = 0;
+
+  // The owners of the other files in the data directory use it too.
+  virtual DamageRegistry& GetDamageRegistry() = 0;
 
   // The bytes that `group` has written and that are not durable yet.
   virtual size_t GetUnsyncedBytes(GroupId group) const = 0;

@@ -16,7 +16,6 @@ constexpr size_t kPreambleBytes = kMagic.size() + 2 * sizeof(uint32_t);
 constexpr size_t kFramePrefixBytes = sizeof(uint32_t) + sizeof(uint64_t);
 constexpr uint32_t kEndMarker = 0xffffffff;  // The length field of the last frame.
 constexpr uint64_t kSyncIntervalBytes = 2 << 20;
-constexpr size_t kReadBytes = 1 << 20;
 
 // Chained, so that a missing, repeated or misplaced frame is detected.
 uint64_t ComputeChecksum(uint64_t previous_checksum, uint32_t length_field,
@@ -87,17 +86,19 @@ Status SnapshotWriter::WriteBuffer(size_t byte_count) {
   return {};
 }
 
-SnapshotReader::SnapshotReader(std::string name, std::unique_ptr<File> file, uint64_t size_bytes)
-    : name_(std::move(name)), file_(std::move(file), kReadBytes), size_bytes_(size_bytes) {}
+SnapshotReader::SnapshotReader(std::string name, BufferedReader file, uint64_t size_bytes)
+    : name_(std::move(name)), file_(std::move(file)), size_bytes_(size_bytes) {}
 
 Result<std::unique_ptr<SnapshotReader>> SnapshotReader::Open(FileSystem& file_system,
-                                                             const std::string& name) {
+                                                             const std::string& name,
+                                                             size_t min_read_bytes) {
   auto file = file_system.Open(name, FileSystem::OpenMode::kExisting);
   if (!file.ok()) return file.status();
   (*file)->PreferDirectIo();
   const auto size_bytes = (*file)->GetSize();
   if (!size_bytes.ok()) return size_bytes.status();
-  std::unique_ptr<SnapshotReader> reader(new SnapshotReader(name, std::move(*file), *size_bytes));
+  std::unique_ptr<SnapshotReader> reader(
+      new SnapshotReader(name, BufferedReader(std::move(*file), min_read_bytes), *size_bytes));
   RIDGEWAY_RETURN_IF_ERROR(reader->ReadPreamble());
   std::string_view header;
   const auto has_header = reader->ReadBlock(header);

@@ -58,7 +58,8 @@ class SnapshotReader {
  public:
   // Fails with not_found, corruption or version_mismatch.
   static Result<std::unique_ptr<SnapshotReader>> Open(FileSystem& file_system,
-                                                      const std::string& name);
+                                                      const std::string& name,
+                                                      size_t min_read_bytes = 1 << 20);
 
   const std::string& GetHeader() const { return header_; }
   uint64_t GetSizeBytes() const { return size_bytes_; }
@@ -68,7 +69,7 @@ class SnapshotReader {
   Result<bool> ReadBlock(std::string_view& block);
 
  private:
-  SnapshotReader(std::string name, std::unique_ptr<File> file, uint64_t size_bytes);
+  SnapshotReader(std::string name, BufferedReader file, uint64_t size_bytes);
 
   Status ReadPreamble();
   Status MakeCorruptionError(std::string_view cause) const;

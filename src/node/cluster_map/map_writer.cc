@@ -29,11 +29,12 @@ Status ApplyDeltasToFile(FileSystem& file_system, const std::vector<pb::MapDelta
 
 MapWriter::MapWriter(const NodeRuntime& runtime, const ClusterMap& map,
                      const pb::NodeIdentity& identity)
-    : runtime_(runtime), map_(map), timer_(runtime.loop) {
-  if (identity.has_initial_settings()) {
-    unsaved_identity_ = identity;
-    unsaved_identity_->clear_initial_settings();
-  }
+    : runtime_(runtime),
+      map_(map),
+      identity_(identity),
+      is_identity_unsaved_(identity.has_initial_settings()),
+      timer_(runtime.loop) {
+  identity_.clear_initial_settings();
 }
 
 void MapWriter::OnMapChanged(const pb::MapDelta& change, bool is_snapshot) {
@@ -47,12 +48,17 @@ void MapWriter::ExpediteWrite() {
   if (timer_.IsRunning()) timer_.Start(Duration(0), [this] { Write(); });
 }
 
+void MapWriter::RewriteFiles(const std::string& damaged_name, Task done) {
+  rewrite_callbacks_[damaged_name] = std::move(done);
+  ScheduleWrite();
+}
+
 uint64_t MapWriter::GetStoredVersion() const {
   return is_writing_ || HasUnsavedChanges() ? last_written_version_ : map_.version();
 }
 
 void MapWriter::ScheduleWrite() {
-  if (is_writing_ || timer_.IsRunning() || !HasUnsavedChanges()) return;
+  if (is_writing_ || timer_.IsRunning() || (!HasUnsavedChanges() && !IsRewriteDue())) return;
   const Duration interval = has_failed_
                                 ? kMaxWriteInterval
                                 : std::clamp<Duration>(kWriteIntervalPerNode * map_.nodes().size(),
@@ -64,28 +70,34 @@ void MapWriter::ScheduleWrite() {
 void MapWriter::Write() {
   is_writing_ = true;
   std::optional<ClusterMap> snapshot;
-  if (std::exchange(needs_snapshot_, false)) snapshot = map_;
+  if (std::exchange(needs_snapshot_, false) || IsRewriteDue()) snapshot = map_;
+  std::optional<pb::NodeIdentity> identity;
+  if (is_identity_unsaved_ || IsRewriteDue()) identity = identity_;
   std::vector<pb::MapDelta> deltas = std::exchange(unsaved_deltas_, {});
   auto status = std::make_shared<Status>();
   runtime_.loop.RunInBackground(
       BackgroundExecutor::kBulk,
       [&file_system = runtime_.file_system, deltas = std::move(deltas),
-       snapshot = std::move(snapshot), identity = unsaved_identity_, status]() mutable {
+       snapshot = std::move(snapshot), identity = std::move(identity), status]() mutable {
         *status = snapshot ? SaveClusterMap(file_system, snapshot->CreateSnapshot())
                            : ApplyDeltasToFile(file_system, deltas);
         deltas.clear();  // Otherwise the event loop would free them.
         if (status->ok() && identity) *status = SaveIdentity(file_system, *identity);
       },
-      guard_.Wrap([this, status, version = map_.version()] {
+      guard_.Wrap([this, status, version = map_.version(),
+                   callbacks = std::exchange(rewrite_callbacks_, {})]() mutable {
         is_writing_ = false;
         has_failed_ = !status->ok();
         last_write_time_ = runtime_.loop.Now();
         if (has_failed_) {
           spdlog::warn("event=map_write_failed error=[{}]", status->ToString());
           needs_snapshot_ = true;
+          rewrite_callbacks_.merge(callbacks);
         } else {
           last_written_version_ = version;
-          unsaved_identity_.reset();
+          has_stored_map_ = true;
+          is_identity_unsaved_ = false;
+          for (auto& [name, done] : callbacks) done();
         }
         ScheduleWrite();
       }));

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "controller/cluster_map.h"
@@ -25,15 +27,26 @@ class MapWriter {
   // Returns a lower bound of the map version that a restart would load.
   uint64_t GetStoredVersion() const;
 
+  // The node has started with a map from its disk.
+  void OnMapLoaded() { has_stored_map_ = true; }
+  bool HasStoredMap() const { return has_stored_map_; }
+
+  // Writes the identity and the map from memory, once there is a map and until that succeeds, and
+  // then runs `done`. Replaces the pending callback for `damaged_name`.
+  void RewriteFiles(const std::string& damaged_name, Task done);
+
  private:
   bool HasUnsavedChanges() const { return needs_snapshot_ || !unsaved_deltas_.empty(); }
+  bool IsRewriteDue() const { return !rewrite_callbacks_.empty() && map_.version() > 0; }
   void ScheduleWrite();
   void Write();
 
   const NodeRuntime runtime_;
   const ClusterMap& map_;
-  // On the first node: its identity without the permission to start the cluster, until it is saved.
-  std::optional<pb::NodeIdentity> unsaved_identity_;
+  pb::NodeIdentity identity_;  // Without the first node's permission to start the cluster.
+  bool is_identity_unsaved_;
+  bool has_stored_map_ = false;
+  std::map<std::string, Task> rewrite_callbacks_;  // No write has started since their requests.
   std::vector<pb::MapDelta> unsaved_deltas_;
   uint64_t last_written_version_ = 0;
   bool needs_snapshot_ = false;

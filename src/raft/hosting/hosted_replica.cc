@@ -236,8 +236,7 @@ bool HostedReplica::ApplySlice() {
   for (bool is_first = true; CanApply() && (is_first || GetHost().loop.HasSliceTimeLeft());
        is_first = false) {
     const EntryView entry = GetState().log.GetCache().GetEntry(++applied_index);
-    snapshots_.CountAppliedBytes(EntryCache::GetCost(entry));
-    if (entry.type == EntryType::kCommand) state_machine_.Apply(applied_index, entry.data);
+    snapshots_.ApplyEntry(entry);
   }
   return CanApply();
 }

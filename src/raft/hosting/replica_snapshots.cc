@@ -82,11 +82,62 @@ ReplicaSnapshots::RequiredSpace ReplicaSnapshots::GetRequiredSpace() const {
   return {total_bytes - temporary_bytes, temporary_bytes};
 }
 
-ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) const {
-  if (!store_.IsIdle() || !HasState() || pending_base_ || host_.loop.Now() < next_write_time_ ||
-      state_.conditions.applied_index <= state_.log.GetBase().index) {
-    return Urgency::kNone;
+void ReplicaSnapshots::ApplyEntry(const EntryView& entry) {
+  log_bytes_ += EntryCache::GetCost(entry);
+  if (entry.type == EntryType::kCommand) {
+    state_machine_.Apply(state_.conditions.applied_index, entry.data);
   }
+  if (!pending_pins_.empty()) RunDuePins();
+}
+
+void ReplicaSnapshots::PinStateAt(LogIndex index, NodeId requester, PinCallback done) {
+  pending_pins_[requester] = {index, std::move(done)};
+  if (HasState()) RunDuePins();
+}
+
+void ReplicaSnapshots::RunDuePins() {
+  const LogIndex index = state_.conditions.applied_index;
+  for (auto next = pending_pins_.begin(); next != pending_pins_.end();) {
+    const auto pin = next++;
+    if (pin->second.index > index) continue;
+    PendingPin due = std::move(pending_pins_.extract(pin).mapped());
+    if (due.index != index) continue;
+    due.done(state_.log.GetPosition(index).term, state_machine_.PinSnapshot());
+  }
+}
+
+void ReplicaSnapshots::MarkFileDamaged(const Status& cause) {
+  file_header_.reset();
+  is_file_damaged_ = true;
+  host_.log->GetDamageRegistry().RecordDamage(GetSnapshotFileName(state_.group), cause);
+}
+
+void ReplicaSnapshots::SetIntactFile(const SnapshotHeader& header) {
+  file_header_ = header;
+  is_file_damaged_ = is_repair_approved_ = false;
+  host_.log->GetDamageRegistry().RecordRepair(GetSnapshotFileName(state_.group));
+}
+
+void ReplicaSnapshots::RemoveFile() {
+  store_.RemoveFile();
+  host_.log->GetDamageRegistry().RecordRepair(GetSnapshotFileName(state_.group));
+}
+
+bool ReplicaSnapshots::AwaitsRepairApproval(bool pins_damage) const {
+  return (is_file_damaged_ || pins_damage) && !is_repair_approved_ && CanWrite();
+}
+
+// A suspended replica has the state at its applied index.
+bool ReplicaSnapshots::CanWrite() const {
+  const LogIndex stored_index = is_file_damaged_ ? 0 : state_.log.GetBase().index;
+  return store_.IsIdle() && (HasState() || is_suspended_) && (is_file_damaged_ || !pending_base_) &&
+         host_.loop.Now() >= next_write_time_ && state_.conditions.applied_index > stored_index;
+}
+
+ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) const {
+  if (!CanWrite()) return Urgency::kNone;
+  if (is_repair_approved_) return Urgency::kOverdue;
+  if (is_suspended_) return Urgency::kNone;
   const uint64_t state_bytes = GetStateBytes();
   const bool has_shrunk = state_bytes < saved_state_bytes_ / 8 * 7;
   if (is_pinning || (host_.log->IsDiskNearlyFull() && has_shrunk)) return Urgency::kOverdue;
@@ -130,9 +181,14 @@ void ReplicaSnapshots::Tick(bool is_pinning) {
   peak_state_bytes_ = std::max(peak_state_bytes_, GetStateBytes());
   pinned_peak_bytes_ = std::max(pinned_peak_bytes_, GetStateBytes());
   RequestSnapshotIfDue();
-  if (!pending_base_ || ShouldDelayCompaction(is_pinning)) return;
+  if (pending_base_ && !ShouldDelayCompaction(is_pinning)) CompactLog();
+}
+
+bool ReplicaSnapshots::CompactLog() {
+  if (!pending_base_) return false;
   consensus_.AdoptSnapshot(pending_base_->position, pending_base_->membership);
   pending_base_.reset();
+  return true;
 }
 
 bool ReplicaSnapshots::HasMemoryToApply() const {
@@ -345,10 +401,8 @@ bool ReplicaSnapshots::ReplaySlice() {
     const std::optional<LogEntry> entry =
         replayer_.TakeEntry(applied_index + 1, state_.log.GetCache().GetFirstIndex() - 1);
     if (!entry) return false;
-    const EntryView view = ViewEntry(*entry);
-    CountAppliedBytes(EntryCache::GetCost(view));
     ++applied_index;
-    if (view.type == EntryType::kCommand) state_machine_.Apply(applied_index, view.data);
+    ApplyEntry(ViewEntry(*entry));
     if (!host_.loop.HasSliceTimeLeft()) return true;
   }
   replayer_.Clear();
@@ -377,6 +431,7 @@ void ReplicaSnapshots::HandleLoadFailure(const Status& error) {
   RIDGEWAY_COVER("raft.snapshot_damaged");
   spdlog::error("event=snapshot_damaged error=[{}] action=[rebuilding it from {}]", description,
                 has_whole_log ? "the log" : "another replica");
+  if (!has_whole_log) MarkFileDamaged(error);
   // The log is intact, so the replica keeps voting and acknowledging.
   consensus_.GetConditions().needs_snapshot = !has_whole_log;
   request_time_ = host_.loop.Now();
@@ -391,7 +446,8 @@ void ReplicaSnapshots::OnSnapshotWritten(const SnapshotHeader& header) {
   RestartLogCount(log_bytes_ - pinned_log_bytes_);
   saved_state_bytes_ = pinned_state_bytes_;
   peak_state_bytes_ = pinned_peak_bytes_;
-  pending_base_ = file_header_ = header;
+  pending_base_ = header;
+  SetIntactFile(header);
   compaction_deadline_ = host_.loop.Now() + kMaxCompactionDelay;
 }
 
@@ -455,7 +511,7 @@ Status ReplicaSnapshots::Install(SnapshotImage& image) {
     conditions.applied_index = header.position.index;
     conditions.needs_snapshot = is_suspended_ = false;
   }
-  file_header_ = header;
+  SetIntactFile(header);
   consensus_.AdoptSnapshot(header.position, header.membership);
   RestartLogCount();
   peak_state_bytes_ = saved_state_bytes_ = GetStateBytes();

@@ -52,9 +52,27 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   RequiredSpace GetRequiredSpace() const;
 
   void Load(BackgroundExecutor executor);
-  void RemoveFile() { store_.RemoveFile(); }
+  void RemoveFile();
 
-  void CountAppliedBytes(size_t byte_count) { log_bytes_ += byte_count; }
+  // Passes `entry`, to which the applied index has just advanced, to the state machine.
+  void ApplyEntry(const EntryView& entry);
+
+  // Runs `done` with the state and the term at `index`: inside this call, when that entry is
+  // applied, or never if the replica skips it. Cancels the earlier call for `requester`.
+  using PinCallback = absl::AnyInvocable<void(uint64_t term, std::unique_ptr<SnapshotSource>)>;
+  void PinStateAt(LogIndex index, NodeId requester, PinCallback done);
+
+  bool HasIntactFile() const { return file_header_.has_value(); }
+  uint64_t GetFileBytes() const { return store_.GetFileBytes(); }
+  void MarkFileDamaged(const Status& cause);
+
+  // True if a snapshot could start now, and would replace a damaged file or, if the group
+  // `pins_damage` in the log, free some of its entries. ApproveRepair makes it overdue.
+  bool AwaitsRepairApproval(bool pins_damage) const;
+  void ApproveRepair() { is_repair_approved_ = true; }
+
+  // Discards the entries that the last written snapshot covers. Returns false if that was done.
+  bool CompactLog();
 
   // A snapshot is due if the state has shrunk or the log has grown enough, and earlier on an idle
   // node. It is overdue at a multiple of that size, if the group `is_pinning` the shared log, or if
@@ -91,6 +109,9 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   bool HasEntriesToReplay() const {
     return state_.conditions.applied_index + 1 < state_.log.GetCache().GetFirstIndex();
   }
+  bool CanWrite() const;
+  void SetIntactFile(const SnapshotHeader& header);
+  void RunDuePins();
   bool ReplaySlice();
   void OnEntriesRead(const Status& status, LogIndex first_index);
 
@@ -127,6 +148,15 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   size_t request_count_ = 0;
   std::optional<SnapshotHeader> file_header_;  // Of an intact file.
   std::set<NodeId> file_recipients_;           // Their last transfer pinned too much memory.
+
+  bool is_file_damaged_ = false;
+  bool is_repair_approved_ = false;
+
+  struct PendingPin {
+    LogIndex index = 0;
+    PinCallback done;
+  };
+  std::map<NodeId, PendingPin> pending_pins_;
 
   bool is_suspended_ = false;
   // Sums of ticks, so that a pause of the process does not count.

@@ -8,6 +8,9 @@
 
 namespace ridgeway {
 
+// Walks all entries. The result is equal on all replicas at one log index.
+uint64_t ComputeDigest(const ShardImage& image);
+
 // Walks all entries. Finds orphans, directories that are reachable twice (cycles), wrong hashes,
 // and delegated entries that disagree with their partition's boundaries.
 pb::ShardAudit AuditShard(const ShardImage& image);

@@ -20,23 +20,6 @@ uint64_t ExtendDigest(uint64_t digest, std::string_view bytes) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), digest);
 }
 
-uint64_t ComputeDigest(const ShardImage& image) {
-  uint64_t digest = ExtendDigest(0, image.metadata.SerializeAsString());
-  std::string bytes;
-  for (RetryTableWriter writer(image.retries);
-       writer.AppendBlock(/*target_bytes=*/1 << 20, bytes);) {
-    digest = ExtendDigest(digest, bytes);
-    bytes.clear();
-  }
-  image.tree.ScanAll([&](const EntryKey& key, const StoredEntry& entry) {
-    AppendPutEffect(key, entry, bytes);
-    digest = ExtendDigest(digest, bytes);
-    bytes.clear();
-    return true;
-  });
-  return digest;
-}
-
 // Returns the children keys that several directories have. Each pass over `tree` covers a range of
 // keys, so that their list takes at most 2% of the tree's memory.
 absl::flat_hash_set<DirectoryKey> FindSharedDirectoryKeys(const EntryTree& tree) {
@@ -206,6 +189,23 @@ void AddUndecidedDirectories(const pb::Intent& intent, pb::ShardAudit& audit) {
 }
 
 }  // namespace
+
+uint64_t ComputeDigest(const ShardImage& image) {
+  uint64_t digest = ExtendDigest(0, image.metadata.SerializeAsString());
+  std::string bytes;
+  for (RetryTableWriter writer(image.retries);
+       writer.AppendBlock(/*target_bytes=*/1 << 20, bytes);) {
+    digest = ExtendDigest(digest, bytes);
+    bytes.clear();
+  }
+  image.tree.ScanAll([&](const EntryKey& key, const StoredEntry& entry) {
+    AppendPutEffect(key, entry, bytes);
+    digest = ExtendDigest(digest, bytes);
+    bytes.clear();
+    return true;
+  });
+  return digest;
+}
 
 pb::ShardAudit AuditShard(const ShardImage& image) {
   const pb::NamespaceState& name_space = image.metadata.space();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "shard/cut/audit.h"
 #include "shard/state/shard_image.h"
 
 namespace ridgeway {
@@ -38,6 +39,9 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
   bool ApproachesMemoryLimit() const override {
     return max_pinned_bytes_ != nullptr && live_tree_.GetPinnedBytes() > *max_pinned_bytes_ / 2;
   }
+
+  // The blocks depend on the layout of the pages, which differs between replicas.
+  uint64_t ComputeDigest() override { return ridgeway::ComputeDigest(image_); }
 
   Result<bool> ReadBlock(std::string& block) override {
     block.clear();

@@ -93,13 +93,13 @@ void CopyEntries(std::string_view payload,
 
 Result<std::vector<LogEntry>> ReadExtents(FileSystem& file_system, const Manifest& manifest,
                                           GroupId group, std::span<const Extent> extents,
-                                          size_t max_bytes) {
+                                          size_t max_bytes, BatchLocation& last_location) {
   const LogIndex first_index = extents.front().first_index;
   std::vector<LogEntry> entries(extents.back().GetEndIndex() - first_index);
-  Generation generation = 0;
+  last_location = {};
   std::unique_ptr<SegmentReader> reader;
   for (const Extent& extent : extents) {
-    if (std::exchange(generation, extent.location.generation) != extent.location.generation) {
+    if (std::exchange(last_location, extent.location).generation != extent.location.generation) {
       RIDGEWAY_ASSIGN_OR_RETURN(segment, OpenSegment(file_system, extent.location));
       reader = std::make_unique<SegmentReader>(manifest, segment);
     }

@@ -50,8 +50,9 @@ Result<uint64_t> ScanSegment(FileSystem& file_system, const Manifest& manifest,
 void CopyEntries(std::string_view payload, absl::FunctionRef<LogEntry*(const Record&)> find_output);
 
 // Reads the entries in `extents`, which is not empty, until their data reaches `max_bytes`.
+// `last_location` is that of the last batch that it has tried to read.
 Result<std::vector<LogEntry>> ReadExtents(FileSystem& file_system, const Manifest& manifest,
                                           GroupId group, std::span<const Extent> extents,
-                                          size_t max_bytes);
+                                          size_t max_bytes, BatchLocation& last_location);
 
 }  // namespace ridgeway::wal

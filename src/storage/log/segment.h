@@ -18,7 +18,7 @@ struct Segment {
   FileIdentity identity;
   std::shared_ptr<File> file;      // Null once the segment is no longer written.
   bool has_large_batches = false;  // So it has little padding, and mostly compressed entries.
-  bool is_damaged = false;         // Packing has failed with corruption.
+  bool is_damaged = false;         // So it is neither packed nor recycled.
 };
 
 // Opens the segment that holds `location`. Blocks.

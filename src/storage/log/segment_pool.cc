@@ -6,6 +6,8 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "storage/atomic_file.h"
+#include "storage/log/segment_verifier.h"
 
 namespace ridgeway::wal {
 namespace {
@@ -22,7 +24,8 @@ constexpr uint64_t kMaxPackingRatio = 16;
 constexpr uint64_t kMaxPinnedSegmentCount = 8;
 constexpr uint64_t kEarlyRotationsPerReserve = 64;
 constexpr Duration kRetryDelay = 1s;
-constexpr uint64_t kMaxUnpackedPercent = 1;  // Of the free space.
+constexpr Duration kManifestRepairInterval = 10s;  // Leaves time for steps that free disk space.
+constexpr uint64_t kMaxUnpackedPercent = 1;        // Of the free space.
 
 // A token bucket spreads the reads of packing: each committed byte allows this many, and each
 // measurement of the free space fills the bucket.
@@ -73,14 +76,19 @@ Result<Segment> Recycle(FileSystem& file_system, Generation old_generation, Gene
 }  // namespace
 
 SegmentPool::SegmentPool(EventLoop& loop, FileSystem& file_system, const SharedLogOptions& options,
-                         const Manifest& manifest, SegmentFiles files, Index& index)
+                         const Manifest& manifest, SegmentFiles files, Index& index,
+                         DamageRegistry& damage, Task request_rotation)
     : loop_(loop),
       file_system_(file_system),
       options_(options),
       manifest_(manifest),
       files_(std::move(files)),
       index_(index),
+      damage_(damage),
+      request_rotation_(std::move(request_rotation)),
       synced_generation_(GetCurrentSegment().generation),
+      synced_end_offset_(GetCurrentSegment().end_offset),
+      synced_size_bytes_(GetCurrentSegment().size_bytes),
       retry_timer_(loop) {}
 
 bool SegmentPool::RotateIfFull(uint64_t batch_bytes) {
@@ -96,6 +104,7 @@ bool SegmentPool::RotateIfFull(uint64_t batch_bytes) {
 bool SegmentPool::IsRotationUrgent() const { return ShouldEndSegment() && !files_.spares.empty(); }
 
 bool SegmentPool::ShouldEndSegment() const {
+  if (GetCurrentSegment().is_damaged) return true;
   return awaits_compaction_ &&
          GetCurrentSegment().end_offset >= options_.reserve_bytes / kEarlyRotationsPerReserve;
 }
@@ -115,9 +124,11 @@ BatchLocation SegmentPool::Allocate(uint64_t batch_bytes) {
 void SegmentPool::OnBatchSynced(Generation oldest_generation) {
   is_packing_check_due_ |= synced_generation_ != GetCurrentSegment().generation;
   synced_generation_ = GetCurrentSegment().generation;
+  synced_end_offset_ = GetCurrentSegment().end_offset;
+  synced_size_bytes_ = GetCurrentSegment().size_bytes;
   while (files_.in_use.front().generation < oldest_generation) {
     index_.EraseUsage(files_.in_use.front().generation);
-    files_.obsolete.push_back(std::move(files_.in_use.front()));
+    RetireSegment(std::move(files_.in_use.front()));
     files_.in_use.pop_front();
   }
   Maintain();
@@ -172,6 +183,69 @@ void SegmentPool::SetFreeBytes(uint64_t free_bytes, uint64_t surplus_bytes,
   Maintain();
 }
 
+std::vector<FileCheck> SegmentPool::CreateFileChecks() {
+  std::vector<FileCheck> checks;
+  const auto add_check = [&](const Segment& segment) {
+    checks.push_back({segment.size_bytes,
+                      std::bind_front(&SegmentVerifier::VerifyNextRange,
+                                      SegmentVerifier(file_system_, manifest_, segment)),
+                      std::bind_front(&SegmentPool::MarkDamaged, this, segment.GetLocation(0))});
+  };
+  for (Segment segment : files_.in_use) {
+    if (segment.generation == synced_generation_) {
+      segment.end_offset = synced_end_offset_;
+      segment.size_bytes = synced_size_bytes_;
+    }
+    if (segment.generation <= synced_generation_) add_check(segment);
+  }
+  std::ranges::for_each(files_.spares, add_check);
+  const auto repair_manifest = [this](const std::string& name, const Status& error) {
+    damage_.RecordDamage(name, error);
+    manifest_repair_time_ = loop_.Now();
+    Maintain();
+  };
+  AddAtomicFileChecks(file_system_, kManifestName, repair_manifest, checks);
+  return checks;
+}
+
+void SegmentPool::MarkDamaged(BatchLocation location, const Status& cause) {
+  for (std::deque<Segment>* segments : {&files_.in_use, &files_.spares}) {
+    const auto segment = std::ranges::find(*segments, location.generation, &Segment::generation);
+    if (segment == segments->end() || segment->pack_count != location.pack_count) continue;
+    segment->is_damaged = true;
+    damage_.RecordDamage(segment->GetName(), cause);
+  }
+  Maintain();
+  request_rotation_();
+}
+
+Generation SegmentPool::GetNewestDamagedGeneration() const {
+  const auto newest =
+      std::find_if(files_.in_use.rbegin(), files_.in_use.rend(), std::mem_fn(&Segment::is_damaged));
+  return newest == files_.in_use.rend() || newest->generation >= synced_generation_
+             ? 0
+             : newest->generation;
+}
+
+// No recovery reads `segment` any more.
+void SegmentPool::RetireSegment(Segment segment) {
+  if (segment.is_damaged) damage_.RecordRepair(segment.GetName());
+  files_.obsolete.push_back(std::move(segment));
+}
+
+void SegmentPool::StoreManifest() {
+  manifest_.started_generation = synced_generation_;
+  if (manifest_repair_time_ <= loop_.Now())
+    manifest_repair_time_ = loop_.Now() + kManifestRepairInterval;
+  RunStep([&file_system = file_system_,
+           manifest = manifest_] { return WriteManifest(file_system, manifest); },
+          [this](const Status& status) {
+            if (!status.ok()) return;
+            manifest_repair_time_ = TimePoint::max();
+            for (const std::string& name : GetCopyNames(kManifestName)) damage_.RecordRepair(name);
+          });
+}
+
 void SegmentPool::Maintain() {
   if (is_busy_) return;
   FileSystem* file_system = &file_system_;
@@ -193,12 +267,14 @@ void SegmentPool::Maintain() {
     AddSpare([file_system, size_bytes = ChooseSpareBytes()](Generation generation) {
       return CreateSpare(*file_system, generation, size_bytes);
     });
-  } else if (IsNearlyFull() && files_.spares.size() > 1) {
+  } else if ((IsNearlyFull() && files_.spares.size() > 1) ||
+             std::ranges::any_of(files_.spares, &Segment::is_damaged)) {
+    damage_.RecordRepair(files_.spares.back().GetName());
     remove_segment(files_.spares.back());
     files_.spares.pop_back();
-  } else if (manifest_.started_generation < synced_generation_ && !IsNearlyFull()) {
-    manifest_.started_generation = synced_generation_;
-    RunStep([file_system, manifest = manifest_] { return WriteManifest(*file_system, manifest); });
+  } else if ((manifest_.started_generation < synced_generation_ && !IsNearlyFull()) ||
+             manifest_repair_time_ <= loop_.Now()) {
+    StoreManifest();
   } else if (packing_budget_bytes_ > 0 && (packer_ != nullptr || StartPacking())) {
     RunPackingStep();
   }
@@ -238,14 +314,16 @@ void SegmentPool::FinishPacking(const Status& status) {
   Segment segment = packer->GetPackedSegment();
   is_packing_check_due_ = true;
   const auto source = std::ranges::find(files_.in_use, segment.generation, &Segment::generation);
-  if (source != files_.in_use.end()) source->is_damaged = status.code() == ErrorCode::kCorruption;
+  if (source != files_.in_use.end() && status.code() == ErrorCode::kCorruption) {
+    MarkDamaged(source->GetLocation(0), status);
+  }
   if (!status.ok()) return;
   if (source != files_.in_use.end()) {
     RIDGEWAY_COVER("log.segment_packed");
     index_.RelocateExtents(packer->GetMergedBatches());
     std::swap(*source, segment);
   }
-  files_.obsolete.push_back(std::move(segment));
+  RetireSegment(std::move(segment));
 }
 
 void SegmentPool::RunStep(absl::AnyInvocable<Status()> step,
@@ -280,6 +358,7 @@ void SegmentPool::AddSpare(absl::AnyInvocable<Result<Segment>(Generation)> prepa
       },
       [this, spare](const Status& status) {
         if (status.ok()) files_.spares.push_back(std::move(*spare));
+        if (GetCurrentSegment().is_damaged) request_rotation_();
       });
 }
 
@@ -322,6 +401,7 @@ bool SegmentPool::ShouldPackNearlyEmptySegments() const {
 }
 
 bool SegmentPool::ShouldRecycle(const Segment& segment) const {
+  if (segment.is_damaged) return false;
   if (segment.pack_count > 0 || segment.size_bytes > 2 * options_.segment_bytes) return false;
   if (IsNearlyFull()) return files_.spares.empty();
   return segment.size_bytes >= options_.segment_bytes / 2 && files_.spares.size() < kMaxSpareCount;

@@ -18,11 +18,13 @@ struct SegmentFiles {
 
 // Decides where each batch goes. Prepares spare segments and packs full ones on
 // BackgroundExecutor::kBulk. A commit never waits for that: without a spare, the current segment
-// grows.
+// grows. A damaged segment ends early, and is removed once it is obsolete.
 class SegmentPool {
  public:
+  // Runs `request_rotation` when IsRotationUrgent may have become true because of damage.
   SegmentPool(EventLoop& loop, FileSystem& file_system, const SharedLogOptions& options,
-              const Manifest& manifest, SegmentFiles files, Index& index);
+              const Manifest& manifest, SegmentFiles files, Index& index, DamageRegistry& damage,
+              Task request_rotation);
 
   // Starts the next segment if a batch of `batch_bytes` does not fit the current one and a spare is
   // ready. Returns true if it did.
@@ -53,6 +55,15 @@ class SegmentPool {
   uint64_t GetUnwrittenBytes() const;
   void SetFreeBytes(uint64_t free_bytes, uint64_t surplus_bytes, bool awaits_compaction);
 
+  // See SharedLog::CreateFileChecks.
+  std::vector<FileCheck> CreateFileChecks();
+
+  // Does nothing unless the file of `location` is in use or a spare.
+  void MarkDamaged(BatchLocation location, const Status& cause);
+
+  // Returns 0 if no segment in use is damaged, or if a damaged one has no synced successor.
+  Generation GetNewestDamagedGeneration() const;
+
  private:
   bool IsNearlyFull() const { return surplus_bytes_ == 0; }
 
@@ -61,6 +72,8 @@ class SegmentPool {
   void RunStep(absl::AnyInvocable<Status()> step,
                absl::AnyInvocable<void(const Status&)> done = {});
   void AddSpare(absl::AnyInvocable<Result<Segment>(Generation)> prepare);
+  void StoreManifest();
+  void RetireSegment(Segment segment);
   bool StartPacking();
   void RunPackingStep();
   void FinishPacking(const Status& status);
@@ -79,8 +92,13 @@ class SegmentPool {
   Manifest manifest_;
   SegmentFiles files_;
   Index& index_;
+  DamageRegistry& damage_;
+  Task request_rotation_;
   std::shared_ptr<SegmentPacker> packer_;  // Null unless a segment is being packed.
   Generation synced_generation_;
+  uint64_t synced_end_offset_;  // In that generation.
+  uint64_t synced_size_bytes_;
+  TimePoint manifest_repair_time_ = TimePoint::max();  // Of the next attempt.
   uint64_t free_bytes_ = 0;
   uint64_t surplus_bytes_ = 0;
   uint64_t mean_batch_bytes_ = 0;  // An exponential moving average.

@@ -27,11 +27,14 @@ void WriteBuffer::GroupQueue::TrackIndexes(const Record& record) {
   }
 }
 
-WriteBuffer::BufferedWrite WriteBuffer::Add(const Record& record, TimePoint now) {
+WriteBuffer::BufferedWrite WriteBuffer::Add(const Record& record, TimePoint now,
+                                            bool joins_previous) {
   GroupQueue& queue = queues_[record.group];
   queue.TrackIndexes(record);
   if (queue.chunks.empty() || queue.chunks.back().is_committing ||
-      queue.chunks.back().records.size() + record.data.size() > max_chunk_bytes_) {
+      (!joins_previous &&
+       queue.chunks.back().records.size() + record.data.size() > max_chunk_bytes_)) {
+    RIDGEWAY_CHECK(!joins_previous);
     queue.chunks.push_back(
         {std::exchange(queue.unused_buffer, {}), std::max(now, queue.throttle_end_time)});
     ++chunk_count_;

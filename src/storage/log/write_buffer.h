@@ -26,8 +26,9 @@ class WriteBuffer {
 
   WriteBuffer(const Index& index, size_t max_chunk_bytes);
 
-  // Aborts on an entry that would make the log unrecoverable.
-  BufferedWrite Add(const Record& record, TimePoint now);
+  // Aborts on an entry that would make the log unrecoverable. If `joins_previous`, the record is
+  // committed together with the previous one of its group, which must be of this loop task.
+  BufferedWrite Add(const Record& record, TimePoint now, bool joins_previous = false);
 
   // Appends the next commit's records to `payload`. FinishCommit must follow before the next call.
   // Each group then waits for `chunk_interval` times the fraction of a full chunk that it has in

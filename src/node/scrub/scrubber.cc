@@ -1,0 +1,144 @@
+#include "node/scrub/scrubber.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "raft/hosting/file_repairer.h"
+#include "storage/atomic_file.h"
+#include "storage/node_file_names.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kRepairInterval = 100ms;
+constexpr Duration kMismatchRetryDelay = 60s;
+constexpr Duration kRecentRepairPeriod = 24h;
+constexpr size_t kMaxRequestCount = 1024;
+constexpr int kMaxListedFileCount = 8;
+
+// Coprime, so that the nodes of a host, whose ids are close, read at different times.
+constexpr int64_t kPhaseCount = 256;
+constexpr int64_t kPhaseStride = 159;
+
+}  // namespace
+
+Scrubber::Scrubber(const NodeRuntime& runtime, Duration interval, PeerMessenger& messenger,
+                   raft::Host& host, MapWriter& map_writer)
+    : runtime_(runtime),
+      interval_(interval),
+      host_(host),
+      map_writer_(map_writer),
+      registry_(host.GetFileRepairer().GetDamageRegistry()),
+      comparer_(runtime.loop, messenger, host, std::bind_front(&Scrubber::OnStateCompared, this)) {
+  registry_.SetListener([this] { ScheduleRepair(0ns); });
+  const int64_t phase = messenger.local_node() * kPhaseStride % kPhaseCount + 1;
+  SchedulePeriodicPass(interval / kPhaseCount * phase);
+}
+
+Scrubber::~Scrubber() {
+  registry_.SetListener([] {});
+}
+
+pb::ScrubReply Scrubber::HandleRequest(const pb::ScrubRequest& request) {
+  auto known = std::ranges::find(requests_, request.id(), &Request::id);
+  if (known == requests_.end()) {
+    // A periodic pass is replaced. A requested one goes on, so that no request starves.
+    const bool must_wait = IsPassRequested();
+    if (requests_.size() == kMaxRequestCount) requests_.pop_front();
+    known = requests_.insert(requests_.end(),
+                             {request.id(), started_pass_number_ + 1, GetRepairCount()});
+    if (!must_wait) StartPass();
+  }
+  pb::ScrubReply reply;
+  reply.set_is_complete(completed_pass_number_ >= known->pass_number);
+  *reply.mutable_damage() = DescribeDamage();
+  if (!reply.is_complete()) reply.set_step_count(pass_->GetStepCount());
+  reply.set_repaired_file_count(GetRepairCount() - known->initial_repair_count);
+  return reply;
+}
+
+pb::DiskDamage Scrubber::DescribeDamage() const {
+  pb::DiskDamage damage;
+  for (const std::string& name : registry_.GetDamagedNames()) {
+    if (damage.damaged_files_size() == kMaxListedFileCount) break;
+    damage.add_damaged_files(name);
+  }
+  damage.set_damaged_file_count(registry_.GetDamagedNames().size());
+  damage.set_has_recent_repair(registry_.HasRepairWithin(kRecentRepairPeriod));
+  for (const auto& [group, retry_time] : mismatched_groups_) damage.add_mismatched_groups(group);
+  return damage;
+}
+
+std::vector<FileCheck> Scrubber::CreateFileChecks() {
+  std::vector<FileCheck> checks = host_.GetFileRepairer().CreateFileChecks();
+  const auto repair_file = [this](const std::string& name, const Status& error) {
+    registry_.RecordDamage(name, error);
+    map_writer_.RewriteFiles(name, [this, name] { registry_.RecordRepair(name); });
+  };
+  AddAtomicFileChecks(runtime_.file_system, kIdentityFileName, repair_file, checks);
+  if (map_writer_.HasStoredMap()) {
+    AddAtomicFileChecks(runtime_.file_system, kClusterMapFileName, repair_file, checks);
+  }
+  return checks;
+}
+
+void Scrubber::SchedulePeriodicPass(Duration delay) {
+  pass_timer_.Start(delay, [this] {
+    SchedulePeriodicPass(interval_);
+    if (!pass_) StartPass();
+  });
+}
+
+void Scrubber::StartPass() {
+  const auto finish_pass = [this, number = ++started_pass_number_,
+                            start_time = runtime_.loop.Now()] {
+    pass_.reset();
+    completed_pass_number_ = number;
+    verified_time_ = start_time;
+    spdlog::debug("event=scrub_completed duration_ms={}", GetPassAge() / 1ms);
+    if (IsPassRequested()) StartPass();
+  };
+  pass_.emplace(runtime_.loop, runtime_.file_system, host_.GetLog(), CreateFileChecks(),
+                IsPassRequested() ? 0ns : interval_ / 2, finish_pass);
+}
+
+bool Scrubber::IsPassRequested() const {
+  return !requests_.empty() && requests_.back().pass_number > completed_pass_number_;
+}
+
+void Scrubber::ScheduleRepair(Duration delay) {
+  repair_timer_.Start(delay, [this] { AdvanceRepair(); });
+}
+
+// A mismatch is reported until a comparison refutes it, or the replica leaves the node.
+void Scrubber::AdvanceRepair() {
+  std::erase_if(mismatched_groups_,
+                [this](const auto& item) { return host_.FindGroup(item.first) == nullptr; });
+  std::vector<GroupId> groups = host_.GetFileRepairer().AdvanceRepair();
+  for (const auto& [group, retry_time] : mismatched_groups_) {
+    std::erase(groups, group);
+    if (retry_time <= runtime_.loop.Now()) groups.push_back(group);
+  }
+  for (const GroupId group : groups) comparer_.StartComparison(group);
+  if (!registry_.GetDamagedNames().empty() || !mismatched_groups_.empty()) {
+    ScheduleRepair(kRepairInterval);
+  }
+}
+
+// Without an answer from a peer, the memory may be the last copy, so it is written.
+void Scrubber::OnStateCompared(GroupId group, StateComparer::Outcome outcome) {
+  const bool is_confirmed = outcome == StateComparer::Outcome::kEqual;
+  if (is_confirmed) mismatched_groups_.erase(group);
+  if (outcome != StateComparer::Outcome::kDifferent && !mismatched_groups_.contains(group)) {
+    spdlog::info("event=state_compared group={} confirmed_by_peer={}", group, is_confirmed);
+    return host_.GetFileRepairer().ApproveSnapshot(group);
+  }
+  RIDGEWAY_COVER("node.state_mismatch");
+  spdlog::error("event=state_mismatch group={} action=[repairing no file from this state]", group);
+  mismatched_groups_[group] = runtime_.loop.Now() + kMismatchRetryDelay;
+  ScheduleRepair(kRepairInterval);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "node/cluster_map/map_writer.h"
+#include "node/scrub/scrub_pass.h"
+#include "node/scrub/state_comparer.h"
+
+namespace ridgeway {
+
+// Reads all files of a running node back, periodically and on request, and drives the repair of
+// the damaged ones. A start reads all files too, so no progress needs to survive a restart.
+class Scrubber {
+ public:
+  // A pass starts once in each `interval`.
+  Scrubber(const NodeRuntime& runtime, Duration interval, PeerMessenger& messenger,
+           raft::Host& host, MapWriter& map_writer);
+  ~Scrubber();
+
+  StateComparer& comparer() { return comparer_; }
+
+  pb::ScrubReply HandleRequest(const pb::ScrubRequest& request);
+
+  pb::DiskDamage DescribeDamage() const;
+  uint64_t GetRepairCount() const { return registry_.GetRepairCount(); }
+
+  // The time since the start of the last complete pass, or else of the node.
+  Duration GetPassAge() const { return runtime_.loop.Now() - verified_time_; }
+
+ private:
+  struct Request {
+    uint64_t id = 0;
+    uint64_t pass_number = 0;  // Of the first pass that started after it.
+    uint64_t initial_repair_count = 0;
+  };
+
+  std::vector<FileCheck> CreateFileChecks();
+  void SchedulePeriodicPass(Duration delay);
+  void StartPass();
+  bool IsPassRequested() const;
+
+  void ScheduleRepair(Duration delay);
+  void AdvanceRepair();
+  void OnStateCompared(GroupId group, StateComparer::Outcome outcome);
+
+  const NodeRuntime runtime_;
+  const Duration interval_;
+  raft::Host& host_;
+  MapWriter& map_writer_;
+  DamageRegistry& registry_;
+  StateComparer comparer_;
+
+  std::optional<ScrubPass> pass_;
+  uint64_t started_pass_number_ = 0;
+  uint64_t completed_pass_number_ = 0;
+  TimePoint verified_time_ = runtime_.loop.Now();
+  std::deque<Request> requests_;  // The latest ones, oldest first.
+  Timer pass_timer_{runtime_.loop};
+
+  // The groups whose states differ from their peers', with the time of their next comparison.
+  std::map<GroupId, TimePoint> mismatched_groups_;
+  Timer repair_timer_{runtime_.loop};
+};
+
+}  // namespace ridgeway

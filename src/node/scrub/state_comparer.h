@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "node/rpc/peer_messenger.h"
+#include "protocol/scrub.pb.h"
+#include "raft/host.h"
+
+namespace ridgeway {
+
+// Compares the state of a local replica with those of its peers, by digests at one log index. The
+// fault that has damaged a file may have damaged the memory too.
+//
+// It logs nothing and needs no leader: the requester names an index that it expects all replicas to
+// reach soon, and tries another one if they have passed it or do not reach it.
+class StateComparer {
+ public:
+  enum class Outcome : uint8_t {
+    kEqual,      // To the state of at least one peer.
+    kDifferent,  // From that of each peer that has answered.
+    kUnknown,    // No peer has answered.
+  };
+  using Callback = std::function<void(GroupId, Outcome)>;
+
+  StateComparer(EventLoop& loop, PeerMessenger& messenger, raft::Host& host, Callback on_compared)
+      : loop_(loop), messenger_(messenger), host_(host), on_compared_(std::move(on_compared)) {}
+
+  // Does nothing while a comparison of `group` runs.
+  void StartComparison(GroupId group);
+
+  void HandleQuery(NodeId sender, const pb::DigestQuery& query);
+  void HandleAnswer(NodeId sender, const pb::DigestAnswer& answer);
+
+ private:
+  struct Attempt {
+    LogIndex index = 0;
+    LogIndex max_peer_index = 0;                  // Of the peers that had passed `index`.
+    std::unique_ptr<raft::SnapshotSource> state;  // Until its digest is computed.
+    std::map<NodeId, uint64_t> terms;             // Of each replica that has pinned its state.
+    std::map<NodeId, uint64_t> digests;
+  };
+
+  struct Comparison {
+    explicit Comparison(EventLoop& loop) : timer(loop) {}
+
+    int attempt_count = 0;
+    LogIndex lead_entry_count = 0;  // By which the index exceeds the commit index.
+    Attempt attempt;
+    Timer timer;
+    CallbackGuard guard;
+  };
+
+  void StartAttempt(GroupId group);
+  void AdvanceAttempt(GroupId group);
+  Outcome EvaluateDigests(const Attempt& attempt) const;
+  void FinishComparison(GroupId group);
+  void ComputeDigest(std::unique_ptr<raft::SnapshotSource> state,
+                     absl::AnyInvocable<void(uint64_t)> done);
+
+  EventLoop& loop_;
+  PeerMessenger& messenger_;
+  raft::Host& host_;
+  const Callback on_compared_;
+  std::map<GroupId, Comparison> comparisons_;
+  std::set<std::pair<GroupId, NodeId>> served_queries_;  // Their digests are being computed.
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway

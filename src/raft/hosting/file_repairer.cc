@@ -1,0 +1,76 @@
+#include "raft/hosting/file_repairer.h"
+
+#include "base/coverage.h"
+#include "raft/snapshot/snapshot_verifier.h"
+
+namespace ridgeway::raft {
+
+std::vector<FileCheck> FileRepairer::CreateFileChecks() {
+  std::vector<FileCheck> checks = host_.log->CreateFileChecks();
+  for (const auto& [id, replica] : directory_.GetReplicas()) {
+    const ReplicaSnapshots& snapshots = replica.GetSnapshots();
+    if (!snapshots.HasIntactFile()) continue;
+    const auto report_failure = [this, group = id,
+                                 count = snapshots.GetSnapshotCount()](const Status& error) {
+      HostedReplica* owner = directory_.FindReplica(group);
+      if (owner != nullptr && owner->GetSnapshots().HasIntactFile() &&
+          owner->GetSnapshots().GetSnapshotCount() == count) {
+        owner->GetSnapshots().MarkFileDamaged(error);
+      }
+    };
+    SnapshotVerifier verifier(host_.file_system, id, replica.GetState().log.GetBase().index);
+    checks.push_back({snapshots.GetFileBytes(),
+                      std::bind_front(&SnapshotVerifier::VerifyNextBlocks, std::move(verifier)),
+                      report_failure});
+  }
+  return checks;
+}
+
+std::vector<GroupId> FileRepairer::AdvanceRepair() {
+  const std::vector<GroupId> pinning_groups = host_.log->GetGroupsPinningDamage();
+  std::vector<GroupId> waiting_groups;
+  for (auto& [id, replica] : directory_.GetReplicas()) {
+    const bool pins_damage = std::ranges::binary_search(pinning_groups, id);
+    // The log lists the group until the compaction is durable.
+    if (pins_damage && replica.GetSnapshots().CompactLog()) continue;
+    if (pins_damage && RewriteCachedEntries(replica.GetState())) continue;
+    if (replica.GetSnapshots().AwaitsRepairApproval(pins_damage)) waiting_groups.push_back(id);
+  }
+  return waiting_groups;
+}
+
+void FileRepairer::ApproveSnapshot(GroupId group) {
+  if (HostedReplica* replica = directory_.FindReplica(group)) {
+    replica->GetSnapshots().ApproveRepair();
+  }
+}
+
+void FileRepairer::PinStateAt(GroupId group, LogIndex index, NodeId requester,
+                              ReplicaSnapshots::PinCallback done) {
+  if (HostedReplica* replica = directory_.FindReplica(group)) {
+    replica->GetSnapshots().PinStateAt(index, requester, std::move(done));
+  }
+}
+
+// No snapshot covers the entries that are not applied, such as those of a group without a majority.
+// This replica may have acknowledged them, and they are still in its cache.
+bool FileRepairer::RewriteCachedEntries(const ReplicaState& state) {
+  const EntryCache& cache = state.log.GetCache();
+  const LogIndex base_index = state.log.GetBase().index;
+  if (cache.GetFirstIndex() != base_index + 1 ||
+      cache.GetBytesAfter(base_index) + host_.log->GetUnsyncedBytes(state.group) >
+          kMaxLogEntryBytes) {
+    return false;
+  }
+  RIDGEWAY_COVER("raft.cached_entries_rewritten");
+  std::vector<LogEntry> entries;
+  for (LogIndex index = base_index + 1; index <= cache.GetLastIndex(); ++index) {
+    const EntryView& entry = cache.GetEntry(index);
+    entries.push_back(
+        {index, entry.term, static_cast<uint8_t>(entry.type), std::string(entry.data)});
+  }
+  host_.log->RewriteEntries(state.group, entries);
+  return true;
+}
+
+}  // namespace ridgeway::raft

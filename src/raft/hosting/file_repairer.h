@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "raft/hosting/replica_directory.h"
+#include "storage/file_check.h"
+
+namespace ridgeway::raft {
+
+// Repairs the log and the snapshots of a running host from its memory. A damaged snapshot is
+// replaced. A damaged segment is never rewritten: each group stores what it has there in a snapshot
+// or in a later segment, after which the log removes it like any obsolete one.
+class FileRepairer {
+ public:
+  FileRepairer(HostContext& host, ReplicaDirectory& directory)
+      : host_(host), directory_(directory) {}
+
+  DamageRegistry& GetDamageRegistry() { return host_.log->GetDamageRegistry(); }
+
+  // Returns a check of each file of the log, and of each snapshot. They must not outlive the host.
+  std::vector<FileCheck> CreateFileChecks();
+
+  // Takes the steps that need no snapshot, and returns the groups that wait for ApproveSnapshot.
+  // Call it periodically while any file is damaged.
+  std::vector<GroupId> AdvanceRepair();
+
+  // The state of `group` in memory may replace its files.
+  void ApproveSnapshot(GroupId group);
+
+  // See ReplicaSnapshots::PinStateAt. Does nothing without a replica of `group`.
+  void PinStateAt(GroupId group, LogIndex index, NodeId requester,
+                  ReplicaSnapshots::PinCallback done);
+
+ private:
+  // Returns false unless the cache has the whole log of the group, and it fits into one commit.
+  bool RewriteCachedEntries(const ReplicaState& state);
+
+  HostContext& host_;
+  ReplicaDirectory& directory_;
+};
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+
+#include "raft/snapshot/snapshot_header.h"
+#include "storage/snapshot_file.h"
+
+namespace ridgeway::raft {
+
+// Reads the snapshot file of a running replica, which may replace it between two steps.
+class SnapshotVerifier {
+ public:
+  // The file must cover the log up to `min_index`.
+  SnapshotVerifier(FileSystem& file_system, GroupId group, LogIndex min_index)
+      : file_system_(file_system), group_(group), min_index_(min_index) {}
+
+  // See FileCheck::run_step.
+  Result<bool> VerifyNextBlocks();
+
+ private:
+  Result<std::unique_ptr<SnapshotReader>> OpenReader() const;
+
+  FileSystem& file_system_;
+  GroupId group_;
+  LogIndex min_index_;
+  std::unique_ptr<SnapshotReader> reader_;
+};
+
+}  // namespace ridgeway::raft
