@@ -40,3 +40,9 @@ the old procedure for a storage server working, but that procedure had the bug: 
 opening brace into a regular file at once, so `--allow-empty` is safe for such a file.
 
 `garbage resume` now looks its reason up. The function below it stays idempotent, because `restore` repeats it.
+
+## `cluster add` after a removal
+
+The opposite fault: it did its work and failed, because it waited for every directory's node to appear in `status`, which omits removed nodes. It now asks such a node for
+its id, and the controller whether that id is removed. A first version took "no member" for "removed", but a joining node is no member either, and a node that a recovery
+has revoked joins again and must be awaited. So `NodeMembership` has the field `is_removed`.

@@ -56,3 +56,16 @@ def test_cancelled_drain_fails(create_cluster):
         cluster.run("admin", "drain", 3, "--cancel")
         assert "was cancelled" in drain.stderr.read()
     assert drain.returncode == 1
+
+
+def test_add_and_start_do_not_wait_for_a_removed_node(create_cluster):
+    cluster = create_cluster(node_count=4)
+    cluster.run("admin", "drain", 4)
+    cluster.stop_nodes(4)
+    cluster.run("admin", "remove", 4)
+    cluster.node_count = 5
+    for command in (["add", "--nodes", 1], ["start"]):
+        result = cluster.run("cluster", *command, "--directory", cluster.directory, "--timeout", 60)
+        assert result.stderr.count("was removed") == 1
+        assert str(cluster.get_node_directory(4)) in result.stderr
+    assert [node["id"] for node in cluster.get_status()["nodes"]] == [1, 2, 3, 5]

@@ -7,6 +7,7 @@
 #include "base/path.h"
 #include "cli/deployment/node_set.h"
 #include "cli/deployment/port_probe.h"
+#include "cli/deployment/removed_nodes.h"
 #include "cli/deployment/text_file.h"
 #include "cli/output.h"
 #include "cli/session.h"
@@ -147,6 +148,7 @@ Status CheckServing(const pb::StatusReply& status, const std::vector<NodeDirecto
 Result<size_t> WaitUntilServing(NodeSet& nodes, bool orders_joins, Duration timeout) {
   Session session({.config_path = nodes.path() / "client.toml", .timeout = 1s});
   RIDGEWAY_RETURN_IF_ERROR(session.GetClient().status());
+  std::vector<NodeDirectory> members = nodes.ListNodes();
   Status start_status;
   Status serving_status;
   pb::StatusReply cluster_status;
@@ -155,7 +157,8 @@ Result<size_t> WaitUntilServing(NodeSet& nodes, bool orders_joins, Duration time
     if (!start_status.ok()) return true;
     const Result<pb::StatusReply> reply = session.GetClusterStatus();
     cluster_status = reply.ok() ? *reply : pb::StatusReply();
-    serving_status = reply.ok() ? CheckServing(*reply, nodes.ListNodes()) : reply.status();
+    ExcludeRemovedNodes(session, cluster_status, members);
+    serving_status = reply.ok() ? CheckServing(*reply, members) : reply.status();
     return serving_status.ok();
   };
   const bool is_serving = WaitUntil(poll_cluster, timeout);

@@ -34,6 +34,7 @@ struct LocalClusterSummary {
 
 // Creates the cluster if the directory has none, adds the missing nodes, and starts the nodes that
 // are down. Returns when every node is up, and the cluster is serving with a shard for each node.
+// A node that was removed from the cluster does not count.
 Result<LocalClusterSummary> StartLocalCluster(const LocalClusterOptions& options, Duration timeout);
 
 }  // namespace ridgeway
