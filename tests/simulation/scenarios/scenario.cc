@@ -243,6 +243,13 @@ void Scenario::BlockCallsTo(const std::set<ShardId>& shards) {
 }
 
 void Scenario::BlockCalls(const std::function<bool(ShardId, const pb::ShardCommand&)>& is_blocked) {
+  BlockRequests([is_blocked](ShardId shard, const pb::ShardRequest& request) {
+    return is_blocked(shard, request.command());
+  });
+}
+
+void Scenario::BlockRequests(
+    const std::function<bool(ShardId, const pb::ShardRequest&)>& is_blocked) {
   simulator_.GetNetwork().SetFilter([is_blocked](const Message& message) {
     if (message.kind != MessageKind::kUrgentPeer) return true;
     std::string_view body = message.bytes;
@@ -252,7 +259,7 @@ void Scenario::BlockCalls(const std::function<bool(ShardId, const pb::ShardComma
     const ShardId shard = reader.ReadFixed<CallRequestHeader>().group;
     pb::ShardRequest request;
     request.ParseFromString(std::string(reader.remaining()));
-    return shard == kControllerGroup || !is_blocked(shard, request.command());
+    return shard == kControllerGroup || !is_blocked(shard, request);
   });
 }
 

@@ -77,6 +77,7 @@ class Scenario {
   void BlockCallsTo(const std::set<ShardId>& shards);
   // Drops the urgent calls for which `is_blocked` returns true. A read has an empty command.
   void BlockCalls(const std::function<bool(ShardId, const pb::ShardCommand&)>& is_blocked);
+  void BlockRequests(const std::function<bool(ShardId, const pb::ShardRequest&)>& is_blocked);
   void UnblockCalls() { simulator_.GetNetwork().SetFilter(nullptr); }
 
   void WaitUntilQuiescent();
