@@ -100,6 +100,7 @@ class OperationTimer {
   Status TimeBulkOperations() {
     std::vector<std::string> paths;
     std::vector<NewFile> files;
+    files.reserve(arguments_.batch_size);
     for (uint64_t index = 0; index < arguments_.batch_size; ++index) {
       files.push_back({paths.emplace_back(FormatPath('c', index)), options_});
     }

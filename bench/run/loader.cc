@@ -166,6 +166,7 @@ class Loader {
     // A chunk keeps about one shard busy, and its thread waits most of the time.
     const uint64_t thread_count = std::min<uint64_t>(2 * CountCores(), kMaxThreadCount);
     std::vector<std::future<Status>> threads;
+    threads.reserve(thread_count);
     for (uint64_t index = 0; index < thread_count; ++index) {
       threads.push_back(std::async(std::launch::async, [this] {
         Status status = CreateChunks();

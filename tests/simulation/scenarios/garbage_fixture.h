@@ -47,14 +47,14 @@ class GarbageScenarioTest : public testing::Test {
 
   // `start` gets the client and a callback for any result.
   template <typename Start>
-  Future StartCall(Start start) {
+  Future StartCall(const Start& start) {
     return test_.StartOnLoop([start](AsyncClient& client, const auto& done) {
       start(client, [done](const auto& result) { done(result.code()); });
     });
   }
 
   Future StartCreate(const std::string& path, const Objects& objects, bool replace = false) {
-    return StartCall([=](auto& client, auto done) {
+    return StartCall([=](auto& client, const auto& done) {
       client.Create(path, {.locations = MakeLocations(objects), .replace = replace}, done);
     });
   }
@@ -83,7 +83,7 @@ class GarbageScenarioTest : public testing::Test {
 
   Result<GarbageBatch> ReadGarbage(size_t limit = 1000) {
     Result<GarbageBatch> result = GarbageBatch();
-    test_.Wait(StartCall([&](auto& client, auto done) {
+    test_.Wait(StartCall([&](auto& client, const auto& done) {
       client.ReadGarbage(
           limit, [&result, done](Result<GarbageBatch> batch) { done(result = std::move(batch)); });
     }));
@@ -92,7 +92,7 @@ class GarbageScenarioTest : public testing::Test {
 
   ErrorCode AcknowledgeGarbage(const GarbageBatch& batch) {
     return test_.Wait(
-        StartCall([&](auto& client, auto done) { client.AcknowledgeGarbage(batch, done); }));
+        StartCall([&](auto& client, const auto& done) { client.AcknowledgeGarbage(batch, done); }));
   }
 
   // Sorted.

@@ -12,13 +12,13 @@ using testing::IsEmpty;
 
 TEST_F(GarbageScenarioTest, EachWriteReleasesTheOldLocationsMinusTheNew) {
   Create("/a/f", {1, 2, 3});
-  EXPECT_EQ(test_.Wait(StartCall([](auto& client, auto done) {
+  EXPECT_EQ(test_.Wait(StartCall([](auto& client, const auto& done) {
     client.Update("/a/f", {.locations = MakeLocations({3, 4, 2})}, done);
   })),
             kOk);
   EXPECT_THAT(DrainGarbage(), ElementsAre(1));
   EXPECT_EQ(test_.Wait(StartCall(
-                [](auto& client, auto done) { client.Update("/a/f", {.size = 1}, done); })),
+                [](auto& client, const auto& done) { client.Update("/a/f", {.size = 1}, done); })),
             kOk);
   EXPECT_EQ(test_.Wait(StartCreate("/a/f", {9})), kExists);
   EXPECT_THAT(DrainGarbage(), IsEmpty());

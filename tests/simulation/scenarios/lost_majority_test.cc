@@ -29,8 +29,8 @@ class LostMajorityTest : public testing::Test, public LostMajorityScenario {
         FindLeaderState(lost_)->name_space.partitions().FindBelow("/")[0]->directory_id);
     migrate.set_last_hash(kMaxNameHash);
     migrate.set_destination(other_);
-    StartOnLoop([&](AsyncClient& client, auto) {
-      SendControlRequest(client, request, 100ms, [](auto) {});
+    StartOnLoop([&](AsyncClient& client, const auto&) {
+      SendControlRequest(client, request, 100ms, [](const auto&) {});
     });
     WaitForState(other_, [](const ShardState& state) {
       return !state.intents.imports().empty() &&

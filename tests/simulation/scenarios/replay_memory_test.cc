@@ -143,7 +143,7 @@ TEST_F(ReplayMemoryTest, RemovedTreeKeepsItsMemoryUntilTheSnapshot) {
       options.locations.push_back({1, test_.simulator().GetRandom().Generate()});
     }
     test_.simulator().RunFor(50ms);
-    return test_.Wait(test_.StartOnLoop([&](AsyncClient& client, auto done) {
+    return test_.Wait(test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
       client.Create(fmt::format("/other/{}", index), options,
                     [done](const Result<Entry>& entry) { done(entry.code()); });
     }));

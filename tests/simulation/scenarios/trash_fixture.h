@@ -48,10 +48,11 @@ class TrashTest : public testing::Test {
         options.locations.push_back(
             {server * 9, test_.simulator().GetRandom().GenerateBetween(1, UINT64_MAX - 1)});
       }
-      const ErrorCode code = test_.Wait(test_.StartOnLoop([&](AsyncClient& client, auto done) {
-        client.Create(fmt::format("{}/{}", directory, index), options,
-                      [done](const Result<Entry>& entry) { done(entry.code()); });
-      }));
+      const ErrorCode code =
+          test_.Wait(test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
+            client.Create(fmt::format("{}/{}", directory, index), options,
+                          [done](const Result<Entry>& entry) { done(entry.code()); });
+          }));
       EXPECT_THAT(code, testing::AnyOf(kOk, kNoSpace));
       refused_count += code == kNoSpace ? 1 : 0;
     }

@@ -300,7 +300,7 @@ TEST_F(DelayedGarbageTest, ErrorAndStatusNameALongDelay) {
   EXPECT_LT(MeasureFullestNode(), kLimitBytes * 92 / 100);
   test_.simulator().RunFor(2s);
   std::string message;
-  test_.Wait(test_.StartOnLoop([&](AsyncClient& client, auto done) {
+  test_.Wait(test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
     client.Create("/file", {}, [&, done](const Result<Entry>& entry) {
       message = entry.status().message();
       done(entry.code());
@@ -330,7 +330,7 @@ class QuotaGarbageTest : public DelayedGarbageTest {
     extra_bytes = kLimitBytes * 7 / 10;
     test_.Mkdir("/team");
     test_.Create("/team/file");
-    ASSERT_EQ(test_.Wait(test_.StartOnLoop([](AsyncClient& client, auto done) {
+    ASSERT_EQ(test_.Wait(test_.StartOnLoop([](AsyncClient& client, const auto& done) {
       client.SetQuota("/team", {.entry_count = 10},
                       [done](const auto& quota) { done(quota.code()); });
     })),
@@ -344,7 +344,7 @@ class QuotaGarbageTest : public DelayedGarbageTest {
       std::vector<Location> locations;
       while (locations.size() < 1000)
         locations.push_back({1, test_.simulator().GetRandom().Generate()});
-      code = test_.Wait(test_.StartOnLoop([&](AsyncClient& client, auto done) {
+      code = test_.Wait(test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
         client.Update("/team/file", {.locations = locations},
                       [done](const auto& entry) { done(entry.code()); });
       }));
@@ -380,7 +380,7 @@ TEST_P(StagedGarbageTest, QuotaLimitsTheLocationsThatAnotherShardQueues) {
   std::vector<const char*> quota_paths = {"/"};
   if (has_nested_quota) quota_paths.push_back("/team/staging");
   for (const char* path : quota_paths) {
-    ASSERT_EQ(test_.Wait(test_.StartOnLoop([path](AsyncClient& client, auto done) {
+    ASSERT_EQ(test_.Wait(test_.StartOnLoop([path](AsyncClient& client, const auto& done) {
       client.SetQuota(path, {.entry_count = 1000},
                       [done](const auto& quota) { done(quota.code()); });
     })),
@@ -409,7 +409,7 @@ INSTANTIATE_TEST_SUITE_P(DeleteOrReplace, StagedGarbageTest,
 // A known issue: the quota that queues the locations is not above the creates.
 TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsThatANestedQuotaQueues) {
   test_.MkdirOnShard("/team/final", 2);
-  ASSERT_EQ(test_.Wait(test_.StartOnLoop([](AsyncClient& client, auto done) {
+  ASSERT_EQ(test_.Wait(test_.StartOnLoop([](AsyncClient& client, const auto& done) {
     client.SetQuota("/team/final", {.entry_count = 5},
                     [done](const auto& quota) { done(quota.code()); });
   })),

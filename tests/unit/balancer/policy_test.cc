@@ -23,6 +23,7 @@ size_t CountActions(const ReplayResult& result) {
 
 std::vector<Cell> MakeDirectoryCells(const std::string& path) {
   std::vector<Cell> cells;
+  cells.reserve(256);
   for (NameHash index = 0; index < 256; ++index)
     cells.push_back({path, index << 24, kDatasetCount});
   return cells;

@@ -351,6 +351,7 @@ void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& 
 
   const auto plan_split = [&](double Cell::*weight, size_t piece_count, auto& output) {
     std::vector<WeightedKey> samples;
+    samples.reserve(partition.cell_indexes.size());
     for (const size_t index : partition.cell_indexes) {
       samples.push_back({cells_[index].directory, cells_[index].hash, cells_[index].*weight});
     }

@@ -55,6 +55,7 @@ TEST(ZipfSamplerTest, ReshuffleMovesTheHotSet) {
 
 TEST(EpochSamplerTest, ProcessesTogetherCoverEachPassOnce) {
   std::vector<EpochSampler> samplers;
+  samplers.reserve(4);
   for (uint64_t part = 0; part < 4; ++part) {
     samplers.emplace_back(IndexRange{500, 1500}, 7, IndexRange{part, part + 1}, 4);
   }

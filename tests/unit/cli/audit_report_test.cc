@@ -44,6 +44,7 @@ class AuditReportTest : public testing::Test {
 
   AuditReport Evaluate() const {
     std::vector<ReplicaAudit> audits;
+    audits.reserve(replicas_.size());
     for (const ShardState& state : replicas_) {
       audits.push_back({static_cast<NodeId>(audits.size() + 1), AuditShard(ShardImage(state))});
     }

@@ -14,6 +14,7 @@ class RouteIndexerTest : public testing::Test {
   static pb::MapDelta SetRoutes(ClusterMap& map, ShardId shard, const std::string& prefix,
                                 NameHash route_count) {
     std::vector<pb::Route> routes;
+    routes.reserve(route_count);
     for (NameHash hash = 0; hash < route_count; ++hash) {
       routes.push_back(MakeRoute(prefix, 10 + shard, shard, map.version() + 1, {hash, hash}));
     }
