@@ -58,9 +58,14 @@ pb::ShardRequest Migration::MakeImportRequest(const Partition& partition) const 
   request.set_entry_bytes(context_.estimate_partition_bytes(partition));
   pb::ImportIntent& staged = *request.mutable_command()->mutable_prepare()->mutable_staged();
   staged.set_merges_into_parent(partition.created_by_rename);
-  staged.set_has_recovery_suspension(absl::c_linear_search(
-      context_.state.name_space.store().garbage_queue().header().suspensions(),
-      kRecoverySuspension));
+  const GarbageQueue& queue = context_.state.name_space.store().garbage_queue();
+  for (const std::string& reason : queue.header().suspensions()) {
+    if (reason == kRecoverySuspension) staged.set_has_recovery_suspension(true);
+    if ((reason == kStartSuspension || reason == kSharingSuspension) && queue.is_enabled() &&
+        context_.state.feature_version >= kInheritedSuspensionsFeatureVersion) {
+      staged.add_inherited_suspensions(reason);
+    }
+  }
   pb::GarbageRange& root = *staged.mutable_root();
   root.set_directory_key(partition.directory_key);
   root.set_first_hash(partition.range.first);
