@@ -70,56 +70,59 @@ ErrorCode Scenario::Wait(const Future& future) {
 }
 
 Future Scenario::StartLookup(const std::string& path) {
-  return StartOnLoop([=](auto& client, auto done) { client.Lookup(path, {}, ReportCode(done)); });
+  return StartOnLoop(
+      [=](auto& client, const auto& done) { client.Lookup(path, {}, ReportCode(done)); });
 }
 
 Future Scenario::StartCreate(const std::string& path, size_t location_count) {
   CreateOptions options;
   options.locations.resize(location_count);
   return StartOnLoop(
-      [=](auto& client, auto done) { client.Create(path, options, ReportCode(done)); });
+      [=](auto& client, const auto& done) { client.Create(path, options, ReportCode(done)); });
 }
 
 Future Scenario::StartDelete(const std::string& path) {
-  return StartOnLoop([=](auto& client, auto done) { client.Delete(path, ReportCode(done)); });
+  return StartOnLoop(
+      [=](auto& client, const auto& done) { client.Delete(path, ReportCode(done)); });
 }
 
 Future Scenario::StartRename(const std::string& source, const std::string& destination,
                              bool replace) {
-  return StartOnLoop([=](auto& client, auto done) {
+  return StartOnLoop([=](auto& client, const auto& done) {
     client.Rename(source, destination, {replace}, ReportCode(done));
   });
 }
 
 Future Scenario::StartRmdir(const std::string& path) {
-  return StartOnLoop([=](auto& client, auto done) { client.Rmdir(path, ReportCode(done)); });
+  return StartOnLoop([=](auto& client, const auto& done) { client.Rmdir(path, ReportCode(done)); });
 }
 
 Future Scenario::StartRemoveTree(const std::string& path) {
-  return StartOnLoop([=](auto& client, auto done) {
+  return StartOnLoop([=](auto& client, const auto& done) {
     client.RemoveTree(path, {.permanent = true}, ReportCode(done));
   });
 }
 
 Future Scenario::StartTrashTree(const std::string& path) {
-  return StartOnLoop([=](auto& client, auto done) {
+  return StartOnLoop([=](auto& client, const auto& done) {
     client.RemoveTree(path, {.permanent = false}, ReportCode(done));
   });
 }
 
 Future Scenario::StartRestore(const std::string& trash_id, const RestoreOptions& options) {
-  return StartOnLoop(
-      [=](auto& client, auto done) { client.RestoreTrash(trash_id, options, ReportCode(done)); });
+  return StartOnLoop([=](auto& client, const auto& done) {
+    client.RestoreTrash(trash_id, options, ReportCode(done));
+  });
 }
 
 Future Scenario::StartPurge(const std::string& trash_id) {
   return StartOnLoop(
-      [=](auto& client, auto done) { client.PurgeTrash(trash_id, ReportCode(done)); });
+      [=](auto& client, const auto& done) { client.PurgeTrash(trash_id, ReportCode(done)); });
 }
 
 std::vector<TrashedTree> Scenario::ListTrash() {
   std::vector<TrashedTree> trees;
-  const Future listing = StartOnLoop([&](AsyncClient& client, auto done) {
+  const Future listing = StartOnLoop([&](AsyncClient& client, const auto& done) {
     client.ListTrash([&trees, done](const Result<std::vector<TrashedTree>>& result) {
       if (result.ok()) trees = *result;
       done(result.code());
@@ -130,7 +133,7 @@ std::vector<TrashedTree> Scenario::ListTrash() {
 }
 
 Future Scenario::StartControl(const pb::ControlRequest& request) {
-  return StartOnLoop([request](auto& client, auto done) {
+  return StartOnLoop([request](auto& client, const auto& done) {
     SendControlRequest(client, request, 60s, ReportCode(done));
   });
 }
@@ -156,7 +159,7 @@ void Scenario::CreateFiles(const std::string& directory, size_t file_count, size
 }
 
 void Scenario::Mkdir(const std::string& path) {
-  const Future future = StartOnLoop([=](auto& client, auto done) {
+  const Future future = StartOnLoop([=](auto& client, const auto& done) {
     client.Mkdir(path, {.parents = true, .exist_ok = true}, ReportCode(done));
   });
   EXPECT_EQ(Wait(future), ErrorCode::kOk) << path;
@@ -182,7 +185,7 @@ void Scenario::Merge(const std::string& path) {
 
 Result<EntryPage> Scenario::ReadPage(AsyncScan& scan) {
   Result<EntryPage> result = EntryPage();
-  Wait(StartOnLoop([&](auto&, auto done) {
+  Wait(StartOnLoop([&](auto&, const auto& done) {
     scan.ReadPage([&result, done](Result<EntryPage> page) {
       result = std::move(page);
       done(result.code());
