@@ -4,7 +4,7 @@ project(Ridgeway VERSION ${version} LANGUAGES C CXX)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS version.txt)
 
 option(RIDGEWAY_BUILD_TESTS "Build the tests and microbenchmarks" ON)
-option(RIDGEWAY_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+set(RIDGEWAY_SANITIZE "" CACHE STRING "The value of -fsanitize, such as thread, or empty for none")
 option(RIDGEWAY_INJECT_BUGS "Compile the bugs that prove that the checkers can fail" OFF)
 
 include(cmake/compiler.cmake)
