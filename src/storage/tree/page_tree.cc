@@ -51,8 +51,13 @@ namespace {
 // If the result is false, no other thread can use `heaps` or one of their pages.
 bool HasOtherCopy(const std::shared_ptr<PageHeaps>& heaps) {
   if (heaps.use_count() > 1) return true;
-  // use_count is a relaxed load. The fence pairs with the decrement by the last other copy.
+    // use_count is a relaxed load. The fence pairs with the decrement by the last other copy.
+#ifdef __SANITIZE_THREAD__
+  // ThreadSanitizer does not model fences. A decrement of the same count has the same effect.
+  std::shared_ptr(heaps).reset();
+#else
   std::atomic_thread_fence(std::memory_order_acquire);
+#endif
   return false;
 }
 
