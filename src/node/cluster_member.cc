@@ -10,6 +10,7 @@
 #include "node/control/frame_replies.h"
 #include "node/node_files.h"
 #include "node/rpc/controller_call.h"
+#include "raft/copy_advice.h"
 
 namespace ridgeway {
 namespace {
@@ -395,9 +396,14 @@ std::string ClusterMember::GetHealthProblem() const {
   if (record->lifecycle() == pb::NodeRecord::REMOVED) {
     return HasAnyReplica(copy_.map(), id())
                ? "the node was removed, but its replicas are not replaced yet; keep it running"
-               : "the node was removed from the cluster; empty its data directory to join again";
+               : "the node was removed from the cluster; move its data directory aside to join "
+                 "again";
   }
   for (const raft::GroupStatus& status : replicas_.host().GetGroupStatuses()) {
+    if (status.is_blocked_as_copy) {
+      return fmt::format("the replica of {} is an unverified copy; {}", GetGroupName(status.group),
+                         raft::kUnverifiedCopyAdvice);
+    }
     if (status.has_diverged)
       return "the replica of " + GetGroupName(status.group) + " has diverged";
   }

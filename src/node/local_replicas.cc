@@ -164,14 +164,6 @@ void LocalReplicas::OnGroupChanged(GroupId id) {
   ScheduleReconciliation();
 }
 
-raft::KnownPosition LocalReplicas::GetObservedPosition(GroupId id) const {
-  const pb::GroupRecord* record = dependencies_.map.FindGroup(id);
-  if (record == nullptr) return {};
-  const pb::GroupObservation& observed = record->observed();
-  return {{observed.term(), observed.applied_index()},
-          {observed.voters().begin(), observed.voters().end()}};
-}
-
 void LocalReplicas::ScheduleReconciliation() {
   reconciliation_timer_.Start({}, [this] { Reconcile(); });
 }

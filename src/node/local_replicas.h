@@ -75,7 +75,6 @@ class LocalReplicas final : private raft::Host::Handler {
   raft::StateMachine& CreateStateMachine(GroupId id, raft::Group& group) override;
   void OnReplicaRemoved(GroupId id) override;
   void OnGroupChanged(GroupId id) override;
-  raft::KnownPosition GetObservedPosition(GroupId id) const override;
   void OnFatalError(const Status& error) override { dependencies_.options.on_fatal_error(error); }
 
   const Member* FindMember(GroupId group) const;

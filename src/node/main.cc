@@ -29,6 +29,7 @@ int main(int argument_count, char** arguments) {
   ridgeway::ReserveStandardDescriptors();
   std::string config_path;
   bool bootstrap = false;
+  bool accept_copy = false;
   uint32_t initial_node_count = 1;
   uint32_t replica_count = 3;
 
@@ -38,6 +39,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--config", config_path, "The node's TOML configuration file")->required();
   CLI::Option* bootstrap_flag = app.add_flag(
       "--bootstrap", bootstrap, "Make the empty data directory a new cluster's first, and exit");
+  app.add_flag("--accept-copy", accept_copy,
+               "Declare that the copied data directory has the node's latest state, and exit")
+      ->excludes(bootstrap_flag);
   app.add_option("--initial-nodes", initial_node_count,
                  "Create the first shards once this many nodes have joined")
       ->check(CLI::Range(1, 10'000))
@@ -57,6 +61,7 @@ int main(int argument_count, char** arguments) {
   if (!config.ok()) return ReportResult(config.status());
   try {
     ConfigureLogging(config->log_level);
+    if (accept_copy) return ReportResult(ridgeway::AcceptDataDirectory(*config));
     return ReportResult(
         bootstrap ? ridgeway::BootstrapDataDirectory(*config, replica_count, initial_node_count)
                   : ridgeway::RunDaemon(*config));

@@ -36,6 +36,8 @@ struct GroupStatus {
   bool is_behind_in_apply = false;     // See Options::max_candidate_backlog_bytes.
   std::vector<NodeId> lagging_voters;  // On the leader: those that have not caught up with its log.
 
+  // The replica's files are a copy, and its peers have not shown that it has forgotten nothing.
+  bool is_blocked_as_copy = false;
   // The group may lack entries that this replica has committed, so it keeps them and stays out.
   bool has_diverged = false;
   // A replica had ended its recovery before a peer showed that the node's disk was rolled back.

@@ -50,9 +50,6 @@ class Host {
     // The result of Group::GetLeader or Group::GetMembership has changed.
     virtual void OnGroupChanged(GroupId id) = 0;
 
-    // See Environment::GetObservedPosition. Must not call the host or a group.
-    virtual KnownPosition GetObservedPosition(GroupId /*id*/) const { return {}; }
-
     // A write or a sync failed, or another process has superseded this one. The process must exit
     // without serving anything further.
     virtual void OnFatalError(const Status& error) = 0;

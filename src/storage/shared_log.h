@@ -63,6 +63,8 @@ struct RecoveredLog {
   // False for a new log. False for a copy until its first commit, which holds the writes of the
   // first loop iteration that has any: a caller records its reaction to the copy in those.
   bool has_same_files = false;
+  // The manifest was lost, so the newest segments may be too. Also lasts until the first commit.
+  bool may_lack_segments = false;
   uint64_t boot_count = 0;       // Counts the calls of Open, this one included.
   uint64_t synced_position = 0;  // Before this boot: at least every position reported earlier.
   std::string node_metadata;

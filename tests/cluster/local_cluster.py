@@ -127,10 +127,10 @@ class LocalCluster:
     def run_json(self, *arguments: Any, **options: Any) -> Any:
         return json.loads(self.run(*arguments, "--json", **options).stdout)
 
-    def start(self) -> None:
+    def start(self, *arguments: Any) -> None:
         """Starts whichever nodes are down, and returns when the cluster is serving."""
         self.run("cluster", "start", "--directory", self.directory, "--nodes", self.node_count,
-                 "--base-port", self.base_port)
+                 "--base-port", self.base_port, *arguments)
 
     def stop(self) -> None:
         self.run("cluster", "stop", "--directory", self.directory)

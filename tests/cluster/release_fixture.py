@@ -72,6 +72,9 @@ def replace_data(cluster: LocalCluster, fixture_directory: Path) -> None:
         shutil.rmtree(cluster.get_node_directory(number) / "data")
     with tarfile.open(fixture_directory / ARCHIVE_NAME) as archive:
         archive.extractall(cluster.directory)
+    for number in cluster.get_node_numbers():
+        cluster.run("--config", cluster.get_node_directory(number) / "node.toml", "--accept-copy",
+                    program="ridgewayd")
 
 
 def create_entries(cluster: LocalCluster, client: ridgeway.Client) -> None:

@@ -64,6 +64,7 @@ Status RunHostConfigure(Session& session, const HostOptions& options) {
 
 Status RunHostStart(Session& session, const HostOptions& options) {
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, ConfigureHost(options));
+  if (options.accepts_copies) RIDGEWAY_RETURN_IF_ERROR(nodes.AcceptCopies(kStopTimeout));
   RIDGEWAY_RETURN_IF_ERROR(StartHost(nodes, session.GetTimeout(kStartTimeout)));
   const size_t count = nodes.ListNodes().size();
   return session.PrintResult(
@@ -94,6 +95,12 @@ Command& AddStartOptions(Command& command, Options& options) {
       .AddFlag("--pin", options.pins_nodes, "Bind new node N to core N-1; for a dedicated host");
 }
 
+void AddAcceptCopyFlag(Command& command, bool& accepts_copies) {
+  command.AddFlag(
+      "--accept-copy", accepts_copies,
+      "Declare that copied data directories have their nodes' latest state; restarts the nodes");
+}
+
 void AddStopCommand(Command& group, Presence directory_presence) {
   const auto arguments = std::make_shared<StopArguments>();
   group.AddCommand("stop", "Stop the nodes; their data stays", arguments, RunStop)
@@ -113,6 +120,7 @@ void AddClusterCommands(Command cluster) {
       .AddInteger<uint32_t>("--nodes", options->node_count,
                             "Default: 3, or the nodes of an existing cluster", Presence::kOptional,
                             kNodeCountRange);
+  AddAcceptCopyFlag(start, options->accepts_copies);
   add_command("add", "Add nodes to the cluster")
       .AddInteger<uint32_t>("--nodes", options->added_node_count, "The number of new nodes",
                             Presence::kRequired, kNodeCountRange);
@@ -140,9 +148,10 @@ void AddHostOptions(Command command, HostOptions& options) {
 
 void AddHostCommands(Command host) {
   const auto options = std::make_shared<HostOptions>();
-  AddHostOptions(host.AddCommand("start", "Configure this host's nodes and start them detached",
-                                 options, RunHostStart),
-                 *options);
+  Command start = host.AddCommand("start", "Configure this host's nodes and start them detached",
+                                  options, RunHostStart);
+  AddHostOptions(start, *options);
+  AddAcceptCopyFlag(start, options->accepts_copies);
   AddHostOptions(host.AddCommand("configure", "Only configure them, for a service manager", options,
                                  RunHostConfigure),
                  *options);

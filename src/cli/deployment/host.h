@@ -23,6 +23,7 @@ struct HostOptions {
   std::string failure_domain;     // Default: the host name.
   uint32_t memory_limit_mib = 0;  // For each node. 0: the node's default.
   bool pins_nodes = false;        // Binds each new node's event loop to a core of its own.
+  bool accepts_copies = false;    // See NodeSet::AcceptCopies.
 
   bool bootstrap = false;                      // For the first host of a new cluster only.
   std::optional<uint32_t> initial_node_count;  // Default: `node_count`.

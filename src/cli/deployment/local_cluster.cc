@@ -25,6 +25,9 @@ constexpr std::string_view kLoopbackHost = "127.0.0.1";
 // A cluster under load may keep moving replicas, so settling is awaited only this long.
 constexpr Duration kMaxSettlingTime = 30s;
 
+// With all nodes up, a copy that its peers can verify recovers much sooner.
+constexpr Duration kCopyRecoveryTimeout = 3s;
+
 // Enough for about 200 nodes to join one by one.
 constexpr Duration kJoinOrderingTimeout = 10s;
 
@@ -144,6 +147,14 @@ Status CheckServing(const pb::StatusReply& status, const std::vector<NodeDirecto
                                                      status.shards_size(), nodes.size()));
 }
 
+// True if a copy is unverified although all `node_count` nodes that could verify it are up.
+bool NeedsAcceptance(const pb::StatusReply& status, size_t node_count) {
+  const auto down_count =
+      std::ranges::count(status.nodes(), pb::NODE_STATE_DOWN, &pb::NodeStatus::state);
+  return std::cmp_greater_equal(status.nodes_size() - down_count, node_count) &&
+         std::ranges::any_of(status.nodes(), &pb::NodeStatus::is_blocked_as_copy);
+}
+
 // Starts the nodes, and returns the number of shards.
 Result<size_t> WaitUntilServing(NodeSet& nodes, bool orders_joins, Duration timeout) {
   Session session({.config_path = nodes.path() / "client.toml", .timeout = 1s});
@@ -152,6 +163,7 @@ Result<size_t> WaitUntilServing(NodeSet& nodes, bool orders_joins, Duration time
   Status start_status;
   Status serving_status;
   pb::StatusReply cluster_status;
+  TimePoint copy_deadline = std::chrono::steady_clock::now() + kCopyRecoveryTimeout;
   const auto poll_cluster = [&] {
     start_status = nodes.StartNodes(orders_joins ? kJoinOrderingTimeout : 0s);
     if (!start_status.ok()) return true;
@@ -159,6 +171,15 @@ Result<size_t> WaitUntilServing(NodeSet& nodes, bool orders_joins, Duration time
     cluster_status = reply.ok() ? *reply : pb::StatusReply();
     ExcludeRemovedNodes(session, cluster_status, members);
     serving_status = reply.ok() ? CheckServing(*reply, members) : reply.status();
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (!NeedsAcceptance(cluster_status, members.size())) {
+      copy_deadline = now + kCopyRecoveryTimeout;
+    } else if (now >= copy_deadline) {
+      start_status = Status(ErrorCode::kUnavailable,
+                            "the data directories are unverified copies; if they have the "
+                            "cluster's latest state, repeat the command with --accept-copy");
+      return true;
+    }
     return serving_status.ok();
   };
   const bool is_serving = WaitUntil(poll_cluster, timeout);
@@ -184,6 +205,7 @@ Result<LocalClusterSummary> StartLocalCluster(const LocalClusterOptions& options
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, NodeSet::Open(options.directory));
   const bool is_new_cluster = !nodes.IsBootstrapped();
   RIDGEWAY_RETURN_IF_ERROR(PrepareCluster(nodes, options));
+  if (options.accepts_copies) RIDGEWAY_RETURN_IF_ERROR(nodes.AcceptCopies(timeout));
   const Result<size_t> shard_count =
       WaitUntilServing(nodes, is_new_cluster || options.added_node_count > 0, timeout);
   if (!shard_count.ok()) {

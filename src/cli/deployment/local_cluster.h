@@ -23,6 +23,7 @@ struct LocalClusterOptions {
   uint32_t replica_count = 3;          // For a new cluster.
   uint32_t memory_limit_mib = 0;       // For each new node. 0: the node's default.
   bool pins_nodes = false;             // Binds each new node's event loop to a core of its own.
+  bool accepts_copies = false;         // See NodeSet::AcceptCopies.
 };
 
 struct LocalClusterSummary {

@@ -57,6 +57,13 @@ Status NodeDirectory::Bootstrap(uint32_t initial_node_count, uint32_t replica_co
   return status.ok() ? status : DescribeFailure(status.message() + " while bootstrapping");
 }
 
+Status NodeDirectory::AcceptCopy() const {
+  WaitForKilledProcess();
+  RIDGEWAY_ASSIGN_OR_RETURN(pid, SpawnServer({"--accept-copy"}));
+  const Status status = WaitForChild(pid);
+  return status.ok() ? status : DescribeFailure(status.message() + " while accepting its copy");
+}
+
 std::optional<pid_t> NodeDirectory::FindProcess() const {
   const std::optional<pid_t> pid = ReadRecordedPid();
   if (!pid) return std::nullopt;

@@ -44,6 +44,9 @@ class NodeDirectory {
   // Writes the identity of a new cluster into the data directory.
   Status Bootstrap(uint32_t initial_node_count, uint32_t replica_count) const;
 
+  // Runs `ridgewayd --accept-copy`. Requires that the node is down.
+  Status AcceptCopy() const;
+
   // Returns the recorded process only if it is ridgewayd with this node's configuration.
   std::optional<pid_t> FindProcess() const;
 

@@ -70,6 +70,15 @@ Status NodeSet::BootstrapOnce(uint32_t initial_node_count, uint32_t replica_coun
                        "A cluster was bootstrapped here. This file prevents a second one.\n");
 }
 
+Status NodeSet::AcceptCopies(Duration stop_timeout) const {
+  const std::vector<NodeDirectory> nodes = ListNodes();
+  RIDGEWAY_RETURN_IF_ERROR(StopNodes(nodes, stop_timeout).status());
+  for (const NodeDirectory& node : nodes) {
+    if (node.HasData()) RIDGEWAY_RETURN_IF_ERROR(node.AcceptCopy());
+  }
+  return Status();
+}
+
 Status NodeSet::StartNodes(Duration ordering_timeout) {
   std::vector<NodeDirectory> down_nodes;
   for (const NodeDirectory& node : ListNodes()) {

@@ -42,6 +42,9 @@ class NodeSet {
   // Makes node 1 the first node of a new cluster, unless that was done in this directory before.
   Status BootstrapOnce(uint32_t initial_node_count, uint32_t replica_count) const;
 
+  // Stops the nodes as StopNodes does, and accepts each data directory that is not empty.
+  Status AcceptCopies(Duration stop_timeout) const;
+
   // Spawns the nodes that are down, and resumes those that are paused. Spawns none if a port is in
   // use. Call it again while waiting for the nodes: it then fails if one that it spawned has
   // exited, and starts one that was still exiting at the last call.

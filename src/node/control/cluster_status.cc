@@ -12,6 +12,7 @@
 #include "controller/balancer/options.h"
 #include "controller/placement_input.h"
 #include "protocol/garbage_messages.h"
+#include "raft/copy_advice.h"
 #include "runtime/cluster_time.h"
 #include "runtime/security/credentials.h"
 
@@ -182,6 +183,9 @@ class StatusBuilder {
     if (!report->second->replica_problems().suspended_groups().empty()) {
       outgrown_nodes_.push_back(record.id());
     }
+    node.set_is_blocked_as_copy(
+        !report->second->replica_problems().groups_blocked_as_copy().empty());
+    if (node.is_blocked_as_copy()) copied_nodes_.push_back(record.id());
     if (node.load().awaits_garbage_delay()) garbage_delay_nodes_.push_back(record.id());
     if (node.load().is_clock_tied()) {
       tied_nodes_.push_back(record.id());
@@ -244,6 +248,9 @@ class StatusBuilder {
   }
 
   void AddRollbackWarnings() {
+    AddListWarning(fmt::format("nodes whose data directory is an unverified copy ({})",
+                               raft::kUnverifiedCopyAdvice),
+                   copied_nodes_);
     std::vector<NodeId> resumed_nodes;
     for (const auto& [id, report] : node_reports_) {
       const pb::ReplicaProblems& problems = report->replica_problems();
@@ -330,6 +337,7 @@ class StatusBuilder {
   std::vector<ShardId> leaderless_shards_;
   std::vector<ShardId> offline_shards_;
   std::vector<NodeId> down_nodes_;
+  std::vector<NodeId> copied_nodes_;
   std::vector<NodeId> full_nodes_;
   std::vector<NodeId> outgrown_nodes_;
   std::vector<NodeId> garbage_delay_nodes_;

@@ -54,6 +54,9 @@ void AddReplicaProblems(const raft::GroupStatus& status, pb::NodeReport& report)
   if (status.is_suspended || status.refused_state_bytes > 0) {
     report.mutable_replica_problems()->add_suspended_groups(status.group);
   }
+  if (status.is_blocked_as_copy) {
+    report.mutable_replica_problems()->add_groups_blocked_as_copy(status.group);
+  }
   if (status.has_diverged) report.mutable_replica_problems()->add_diverged_groups(status.group);
   if (status.has_resumed_from_old_disk) {
     report.mutable_replica_problems()->add_groups_resumed_from_old_disk(status.group);

@@ -45,8 +45,7 @@ void Consensus::Reform(uint64_t incarnation, std::string_view first_command,
   recovery_.reset();
   state_.is_recovering = false;
   state_.metadata.divergence = Divergence::kNone;
-  state_.metadata.trusted_epoch = state_.environment.GetDiskEpoch();
-  state_.SaveMetadata();
+  SetTrustedEpoch(state_.environment.GetDiskEpoch());
   election_.ScheduleCampaign({});
 }
 
@@ -222,9 +221,14 @@ void Consensus::StepDown() {
   UpdateLeader();
 }
 
-void Consensus::RestartRecovery(NodeId witness) {
+void Consensus::RestartRecovery() {
   StepDown();
-  recovery_.emplace(state_, witness);
+  recovery_.emplace(state_);
+}
+
+void Consensus::SetTrustedEpoch(uint64_t epoch) {
+  state_.metadata.trusted_epoch = epoch;
+  state_.SaveMetadata();
 }
 
 bool Consensus::PrepareToDiscardEntries(const MembershipRecord& history) {

@@ -77,7 +77,11 @@ class Consensus {
   void StepDown();
 
   // Starts recovery anew after the disk epoch has changed.
-  void RestartRecovery(NodeId witness = kNoNode);
+  void RestartRecovery();
+  bool IsBlockedAsCopy() const { return recovery_ && recovery_->IsBlockedAsCopy(); }
+
+  // See GroupMetadata::trusted_epoch.
+  void SetTrustedEpoch(uint64_t epoch);
 
   // See ReplicaState for these two. The replica also diverges if `history`, which is to replace its
   // entries, contradicts them.

@@ -39,8 +39,8 @@ class Environment {
   // Changes whenever the disk is found to be a copy or an old version.
   virtual uint64_t GetDiskEpoch() const = 0;
 
-  // The position and voters that a leader last reported, according to the local cluster map.
-  virtual KnownPosition GetObservedPosition() const = 0;
+  // True if the log's files have been copied since `epoch`.
+  virtual bool IsEpochOfOtherFiles(uint64_t epoch) const = 0;
 
   // The replica trusts its disk without a reply from `voter`.
   virtual void RecordAbsentVoter(NodeId voter) = 0;

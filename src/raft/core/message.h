@@ -37,8 +37,7 @@ enum class MessageType : uint8_t {
   kRecoveryQuery = 9,
   // Echoes `nonce`. `position` and the nodes in `payload` are the sender's newest KnownPosition.
   // Between hosts, the payload of a kDiskEvidence precedes the nodes, with a length prefix.
-  // The sender's term boundaries follow them. With kRecovering, its disk may be old too.
-  // With kRejected, the sender itself has diverged.
+  // The sender's term boundaries follow them. With kRecovering, it is an unverified copy.
   kRecoveryReply = 10,
   kMembershipQuery = 11,
   // `payload` is a committed MembershipRecord without the receiver. `position` is that of the entry

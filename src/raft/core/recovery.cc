@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kWallTimePerTerm = 100ms;
 constexpr uint64_t kMaxRandomTermCount = 1 << 16;
+constexpr Duration kUsualRecoveryTime = 1s;
 
 // A term from the wall time is also higher than the forgotten ones. Without that, a witness that
 // has compacted its log could win an election, since neither side could compare the committed
@@ -22,9 +23,8 @@ uint64_t ChooseLastSkippedTerm(uint64_t term, Environment& environment) {
 
 }  // namespace
 
-Recovery::Recovery(ReplicaState& state, NodeId witness)
+Recovery::Recovery(ReplicaState& state)
     : state_(state),
-      witness_(witness),
       nonce_(state.environment.GenerateRandom()),
       start_time_(state.environment.Now()) {
   state_.is_recovering = !IsBugInjected("vote_from_old_disk");
@@ -38,25 +38,13 @@ void Recovery::Advance() {
   const bool is_complete = !peers.empty() && std::ranges::all_of(peers, [&](NodeId peer) {
     return peer == state_.self || ContainsNode(responders_, peer);
   });
-  // The witness need not be a voter, so the group must not depend on it.
-  const bool awaits_witness = witness_ != kNoNode && !ContainsNode(responders_, witness_) &&
-                              now < start_time_ + 4 * timeout;
   if (state_.IsDiskTrusted()) {
     if (is_complete || (!responders_.empty() && now >= first_reply_time_ + timeout / 2)) {
       return TrustDisk(peers);
     }
-  } else if (has_conflicting_nonmember_ && (witness_ != kNoNode || MayHaveObsoleteVoters())) {
-    // This replica has resumed with former voters. As a leader, it would diverge the current ones.
-    return state_.MarkDiverged();
-  } else if (is_complete && !awaits_witness &&
-             !(MayHaveObsoleteVoters() && state_.conditions.awaits_contact)) {
+  } else if (is_complete && (!state_.IsUnverifiedCopy() || HasVerifierInEachQuorum(peers))) {
     RIDGEWAY_COVER("raft.recovered_from_all_voters");
     max_term_ = std::max(max_term_, state_.term);
-    // All responders may have forgotten the same terms; see TrustDisk.
-    if (MayHaveObsoleteVoters() && state_.leader == kNoNode &&
-        ContainsNode(GetNewestPosition().voters, state_.self)) {
-      max_term_ = ChooseLastSkippedTerm(max_term_, state_.environment);
-    }
     return Finish(max_term_, newest_report_);
   }
   if (now >= next_query_time_) SendQueries();
@@ -67,21 +55,15 @@ void Recovery::HandleRecoveryReply(NodeId sender, const Message& reply) {
   std::vector<NodeId> voters = ReadNodes(reader);
   if (!reader.ok()) return;
   const std::vector<NodeId> previous_peers = ListRequiredPeers();
-  has_untrusted_responder_ |= reply.HasFlag(kRecovering);
   if (responders_.empty()) first_reply_time_ = state_.environment.Now();
   InsertNode(responders_, sender);
   max_term_ = std::max(max_term_, reply.term);
   // A vote floor from another history would rule out every candidate of this one.
   if (reply.HasFlag(kDiverged) || state_.ConflictsWith(reply.GetCommittedPosition()) ||
       state_.ConflictsWithAny(ReadTermBoundaries(reader))) {
-    // A membership from after the fork has a skipped term, and has removed `sender` on purpose.
-    has_conflicting_nonmember_ |=
-        !reply.HasFlag(kRecovering) && !reply.HasFlag(kRejected) &&
-        !IsMember(state_.GetMembership(), sender) &&
-        state_.log.GetLatestMembership().position < reply.GetCommittedPosition() &&
-        GetIncarnation(reply.term) == GetIncarnation(state_.term);
     return;
   }
+  if (!reply.HasFlag(kRecovering)) InsertNode(verifiers_, sender);
   newest_report_.Merge({reply.position, std::move(voters)});
   if (ListRequiredPeers() != previous_peers) next_query_time_ = {};
 }
@@ -107,20 +89,16 @@ KnownPosition Recovery::GetNewestPosition() const {
   return newest;
 }
 
-// If the other voters' disks are intact, one of them knows of the next membership.
-bool Recovery::MayHaveObsoleteVoters() const {
-  return !state_.IsDiskTrusted() &&
-         (has_untrusted_responder_ || GetNewestPosition().voters == std::vector{state_.self});
+// `voters` may be those of a joint membership, or of one that has lost a voter since. Then half of
+// them can be a quorum, so the verifiers must be more. Of two voters, each quorum has both.
+bool Recovery::HasVerifierInEachQuorum(const std::vector<NodeId>& voters) const {
+  const size_t verifier_count = std::ranges::count_if(
+      voters, [this](NodeId voter) { return ContainsNode(verifiers_, voter); });
+  return voters.size() == 2 ? verifier_count > 0 : 2 * verifier_count > voters.size();
 }
 
-std::vector<NodeId> Recovery::ListRequiredPeers() const {
-  KnownPosition newest = GetNewestPosition();
-  if (!MayHaveObsoleteVoters()) return newest.voters;
-  const KnownPosition observed = state_.environment.GetObservedPosition();
-  if (observed.position > newest.position) {
-    for (const NodeId voter : observed.voters) InsertNode(newest.voters, voter);
-  }
-  return newest.voters;
+bool Recovery::IsBlockedAsCopy() const {
+  return state_.IsUnverifiedCopy() && state_.environment.Now() >= start_time_ + kUsualRecoveryTime;
 }
 
 void Recovery::SendQueries() {
@@ -128,13 +106,14 @@ void Recovery::SendQueries() {
   next_query_time_ = now + state_.options.tick_interval;
   std::vector<NodeId> peers = ListRequiredPeers();
   if (state_.last_contact != kNoNode) InsertNode(peers, state_.last_contact);
-  if (witness_ != kNoNode && !state_.IsDiskTrusted()) InsertNode(peers, witness_);
+  // Another copy may have been verified or accepted since its reply.
+  const std::vector<NodeId>& answered_peers = state_.IsUnverifiedCopy() ? verifiers_ : responders_;
   Message query{.type = MessageType::kRecoveryQuery,
                 .flags = GetFlagIf(!state_.IsDiskTrusted(), kRecovering),
                 .nonce = nonce_};
   query.SetCommittedPosition(state_.GetCommittedPosition());
   for (const NodeId peer : peers) {
-    if (peer != state_.self && !ContainsNode(responders_, peer)) state_.Send(peer, query);
+    if (peer != state_.self && !ContainsNode(answered_peers, peer)) state_.Send(peer, query);
   }
   // The leader's confirmation costs a term of abstention, so the other voters get time to reply.
   if (!state_.IsDiskTrusted() && state_.leader != kNoNode &&

@@ -33,8 +33,6 @@ struct Conditions {
   bool declines_transfers = false;     // Also if a full disk would delay the election.
   bool is_read_batch_open = false;     // More reads may join, so only retries are sent.
   bool is_append_batch_open = false;   // More proposals may join, so small appends wait.
-  bool awaits_contact =
-      false;  // Nodes that the disk does not name may not have found this one yet.
   // Until this time no peer counts as unresponsive, since the local event loop itself was delayed.
   TimePoint suspicion_time;
   Duration round_trip{};  // Of the node's last read rounds. 0 if it has confirmed no read.
@@ -54,6 +52,8 @@ class ReplicaState {
   const std::vector<NodeId>& GetVoters() const { return GetMembership().voters; }
   bool IsVoter() const { return ContainsNode(GetVoters(), self); }
   bool IsDiskTrusted() const { return metadata.trusted_epoch == environment.GetDiskEpoch(); }
+  // True from a change of the files' identity until the replica has recovered or is accepted.
+  bool IsUnverifiedCopy() const { return environment.IsEpochOfOtherFiles(metadata.trusted_epoch); }
   bool CanReplicateLog() const;
   bool CanCampaign() const { return IsVoter() && CanReplicateLog(); }
   size_t GetApplyBacklogBytes() const;

@@ -78,11 +78,9 @@ void EvidenceExchange::RecoverReplicas(NodeId witness) {
   RIDGEWAY_COVER("raft.rollback_detected");
   // If the forgotten boot still runs, its peers stop this process in the meantime.
   superseding_time_ = host_.loop.Now() + host_.options.election_timeout;
-  host_.remaining_contact_tick_count = HostContext::kContactTickCount;
   spdlog::warn("event=old_disk_detected node={} witness={} action=[recovering every replica]",
                host_.node, witness);
-  for (auto& [id, replica] : directory_.GetReplicas())
-    replica.UpdateConsensus().RestartRecovery(witness);
+  for (auto& [id, replica] : directory_.GetReplicas()) replica.UpdateConsensus().RestartRecovery();
 }
 
 bool EvidenceExchange::AdoptEvidence(NodeId witness, std::string_view evidence) {
@@ -92,7 +90,7 @@ bool EvidenceExchange::AdoptEvidence(NodeId witness, std::string_view evidence) 
   if (!is_delayed && host_.rollback_detector.SupersedeBoots(evidence)) {
     // The peers that have replied so far may still count the superseded boots.
     for (auto& [id, replica] : directory_.GetReplicas()) {
-      if (replica.GetState().is_recovering) replica.UpdateConsensus().RestartRecovery(witness);
+      if (replica.GetState().is_recovering) replica.UpdateConsensus().RestartRecovery();
     }
   }
   if (!evidence.empty() && host_.rollback_detector.HasResumedWithout(witness)) {

@@ -52,11 +52,6 @@ class HostContext {
 
   uint64_t max_state_bytes = UINT64_MAX;  // See Host::LimitStateBytes.
 
-  // See Conditions::awaits_contact. The controller contacts absent nodes once a second. Ticks
-  // exclude the time in which the loop is blocked.
-  static constexpr int kContactTickCount = 75;
-  int remaining_contact_tick_count = kContactTickCount;
-
   bool is_stopping = false;
   bool avoids_leadership = false;
   bool is_disk_stalled = false;

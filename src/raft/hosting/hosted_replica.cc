@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/errors.h"
+#include "raft/copy_advice.h"
 
 namespace ridgeway::raft {
 
@@ -38,6 +39,7 @@ GroupStatus HostedReplica::GetStatus() const {
           .is_suspended = snapshots_.IsSuspended(),
           .is_behind_in_apply = snapshots_.HasState() && state.IsBehindInApply(),
           .lagging_voters = leader == nullptr ? std::vector<NodeId>() : leader->ListLaggingVoters(),
+          .is_blocked_as_copy = consensus_.IsBlockedAsCopy(),
           .has_diverged = state.HasDiverged(),
           .has_resumed_from_old_disk = GetHost().rollback_detector.HasResumedFromOldDisk(),
           .election_count = state.election_count,
@@ -82,6 +84,7 @@ void HostedReplica::Tick(bool is_pinning) {
   UpdateConditions();
   UpdateConsensus().Tick();
   snapshots_.Tick(is_pinning);
+  ReportBlockedCopy();
 }
 
 TimePoint HostedReplica::Flush() {
@@ -220,7 +223,6 @@ void HostedReplica::UpdateConditions() {
       GetHost().avoids_leadership || GetHost().loop.Now() < avoids_leadership_until_;
   conditions.declines_transfers = conditions.avoids_leadership || conditions.is_disk_full;
   conditions.is_disk_slow = GetHost().is_disk_slow;
-  conditions.awaits_contact = GetHost().remaining_contact_tick_count > 0;
   conditions.suspicion_time = GetHost().suspicion_time;
   conditions.round_trip = GetHost().round_trip;
 }
@@ -284,6 +286,12 @@ void HostedReplica::ReportReads() {
     }
   }
   if (const auto ticket = reads.TakeFailed(can_serve_reads)) state_machine_.OnReadsFailed(*ticket);
+}
+
+void HostedReplica::ReportBlockedCopy() {
+  if (!consensus_.IsBlockedAsCopy() || std::exchange(is_blocked_copy_reported_, true)) return;
+  spdlog::warn("event=unverified_copy node={} group={} action=[{}]", GetState().self,
+               GetState().group, kUnverifiedCopyAdvice);
 }
 
 void HostedReplica::ReportDivergence() {

@@ -69,6 +69,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   void ReportLeadership();
   std::vector<std::string_view> ListCommands(LogIndex first_index, LogIndex end_index) const;
   void ReportReads();
+  void ReportBlockedCopy();
   void ReportDivergence();
   void ReportGroupChange();
 
@@ -78,6 +79,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   TimePoint avoids_leadership_until_;
   NodeId reported_leader_ = kNoNode;
   bool is_flush_scheduled_ = false;
+  bool is_blocked_copy_reported_ = false;
   bool is_divergence_reported_ = false;
 
   StateMachine& state_machine_;

@@ -64,9 +64,13 @@ void ReplicaDirectory::Bootstrap(GroupId id, const std::vector<NodeId>& voters,
   RIDGEWAY_CHECK(ContainsNode(voters, host_.node) && !ContainsNode(voters, kNoNode));
   if (tombstones_.contains(id)) return;
   HostedReplica* replica = FindReplica(id);
-  (replica == nullptr ? CreateReplica(id, kNoNode) : *replica)
-      .UpdateConsensus()
-      .Bootstrap(voters, start);
+  if (replica == nullptr) replica = &CreateReplica(id, kNoNode);
+  Consensus& consensus = replica->UpdateConsensus();
+  // The group is newer than any copy, and each of its voters may have moved with one.
+  if (consensus.GetState().log.GetLastIndex() == 0 && consensus.GetState().IsUnverifiedCopy()) {
+    consensus.SetTrustedEpoch(host_.rollback_detector.GetUntrustedEpoch());
+  }
+  consensus.Bootstrap(voters, start);
 }
 
 Status ReplicaDirectory::Reform(GroupId id, uint64_t incarnation, std::string_view first_command,
@@ -138,20 +142,22 @@ void ReplicaDirectory::AnswerRecoveryQuery(NodeId sender, const DiskVersion& dis
                                            const Message& query) {
   Message reply{.type = MessageType::kRecoveryReply, .group = query.group, .nonce = query.nonce};
   KnownPosition newest;
+  uint64_t trusted_epoch = host_.rollback_detector.GetFirstEpoch();
   HostedReplica* replica = FindReplica(query.group);
   if (replica != nullptr) {
     const ReplicaState& state = replica->GetState();
-    reply.flags =
-        GetFlagIf(!state.IsDiskTrusted(), kRecovering) | GetFlagIf(state.HasDiverged(), kRejected) |
-        GetFlagIf(state.HasDiverged() || state.ConflictsWith(query.GetCommittedPosition()),
-                  kDiverged);
+    trusted_epoch = state.metadata.trusted_epoch;
+    reply.flags = GetFlagIf(
+        state.HasDiverged() || state.ConflictsWith(query.GetCommittedPosition()), kDiverged);
     reply.term = state.term;
     reply.SetCommittedPosition(state.GetCommittedPosition());
     newest = state.GetNewestKnownPosition();
   } else if (const auto tombstone = tombstones_.find(query.group); tombstone != tombstones_.end()) {
     reply.term = tombstone->second.hard_state.term;
     newest = tombstone->second.metadata.vote_floor;
+    trusted_epoch = tombstone->second.metadata.trusted_epoch;
   }
+  reply.flags |= GetFlagIf(host_.rollback_detector.IsEpochOfOtherFiles(trusted_epoch), kRecovering);
   reply.term = std::max(reply.term, newest.position.term);
   reply.position = newest.position;
   std::string payload;

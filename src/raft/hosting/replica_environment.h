@@ -39,7 +39,9 @@ class ReplicaEnvironment : public Environment {
   void SyncWritesNow() final { host_.log->CommitNow(); }
 
   uint64_t GetDiskEpoch() const final { return host_.rollback_detector.GetEpoch(); }
-  KnownPosition GetObservedPosition() const final { return host_.handler.GetObservedPosition(id_); }
+  bool IsEpochOfOtherFiles(uint64_t epoch) const final {
+    return host_.rollback_detector.IsEpochOfOtherFiles(epoch);
+  }
   void RecordAbsentVoter(NodeId voter) final { host_.rollback_detector.RecordAbsentPeer(voter); }
 
  protected:

@@ -71,16 +71,16 @@ Status RollbackDetector::Restore(const RecoveredLog& recovered) {
       wall_time_ms * kNoncesPerMillisecond + loop_.GenerateRandom() % kNoncesPerMillisecond;
   boot_count_ = recovered.boot_count;
   const bool is_copy = !recovered.is_new && !recovered.has_same_files;
-  if (is_copy) epoch_boot_nonce_ = boot_nonce_;
+  if (is_copy || recovered.may_lack_segments) epoch_boot_nonce_ = boot_nonce_;
   if (recovered.node_metadata.empty()) {
     // A copy of a log that never got its metadata must not pass for the original.
-    first_epoch_ = is_copy ? 0 : GetEpoch();
+    first_epoch_ = is_copy || recovered.may_lack_segments ? 0 : GetEpoch();
     return Status();
   }
   ByteReader reader(recovered.node_metadata);
   const auto version = reader.ReadFixed<uint8_t>();
   first_epoch_ = reader.ReadFixed<uint64_t>();
-  rollback_count_ = reader.ReadVarint();
+  rollback_count_ = reader.ReadVarint() + (recovered.may_lack_segments ? 1 : 0);
   if (version == kFormatVersion || version == kHistoryFormatVersion) {
     if (version == kFormatVersion) superseded_boots_.MergeEncoding(reader.ReadBytes());
     RestoreBoots(reader, recovered);

@@ -55,6 +55,20 @@ class RollbackDetector {
   // this node has never hosted it.
   uint64_t GetFirstEpoch() const { return first_epoch_; }
 
+  // The epoch of the present files before their first recorded rollback.
+  uint64_t GetBaseEpoch() const { return identity_hash_; }
+
+  // An epoch of the present files that is never the current one.
+  uint64_t GetUntrustedEpoch() const { return identity_hash_ - 1; }
+
+  // See Environment::IsEpochOfOtherFiles.
+  bool IsEpochOfOtherFiles(uint64_t epoch) const {
+    return GetEpoch() - epoch > rollback_count_ + 1;
+  }
+
+  // Takes the log to have been created in the present files. Requires a Save.
+  void AcceptCopy() { first_epoch_ = GetBaseEpoch(); }
+
   void RecordDiskVersion(NodeId peer, const DiskVersion& disk_version);
 
   // Encodes the boots of `peer` other than the one of `disk_version`. Empty if there are none.

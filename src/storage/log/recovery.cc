@@ -96,7 +96,7 @@ class Recovery {
     }
     state_.manifest = {checkpoint->salt, checkpoint->block_bytes};
     RIDGEWAY_RETURN_IF_ERROR(ReplayLog());
-    recovered_.has_same_files = false;  // The newest segments may be lost too.
+    recovered_.may_lack_segments = true;
     RIDGEWAY_RETURN_IF_ERROR(WriteBootBatch());
     state_.manifest.started_generation = segments_.back().generation;
     RIDGEWAY_RETURN_IF_ERROR(WriteManifest(file_system_, state_.manifest));
@@ -137,8 +137,20 @@ class Recovery {
     // The newest segment may lack a complete batch, and so a checkpoint.
     Segment& segment = segments_[segments_.size() - (segments_.back().end_offset == 0 ? 2 : 1)];
     if (segment.file != nullptr) RIDGEWAY_RETURN_IF_ERROR(MarkSegmentAsOriginal(segment));
-    recovered_.has_same_files = state_.index.GetCheckpoint().segment_identity == segment.identity;
+    CompareIdentity(segment);
     return {};
+  }
+
+  // Stands for `identity` in the boot batch of a log that may lack segments.
+  static FileIdentity InvertIdentity(FileIdentity identity) {
+    identity.inode = ~identity.inode;
+    return identity;
+  }
+
+  void CompareIdentity(const Segment& segment) {
+    const FileIdentity& stored = state_.index.GetCheckpoint().segment_identity;
+    recovered_.may_lack_segments = stored == InvertIdentity(segment.identity);
+    recovered_.has_same_files = stored == segment.identity || recovered_.may_lack_segments;
   }
 
   // A failed sync leaves its pages readable and clean, so no later sync would write them.
@@ -254,7 +266,7 @@ class Recovery {
     if (segment.pack_count == 0 && segment.size_bytes < checkpoint.prewritten_bytes) {
       return MakeCorruptionError({segment.generation, segment.size_bytes}, "the file is truncated");
     }
-    recovered_.has_same_files = checkpoint.segment_identity == segment.identity;
+    CompareIdentity(segment);
     return {};
   }
 
@@ -303,6 +315,8 @@ class Recovery {
                           .owner = options_.owner};
     if (recovered_.has_same_files) {
       checkpoint.log_identity = previous.log_identity;
+      if (recovered_.may_lack_segments)
+        checkpoint.segment_identity = InvertIdentity(segment.identity);
     } else if (!recovered_.is_new) {
       // A copy that was written over the original has its inode, and is a new log all the same.
       checkpoint.log_identity.inode ^= new_manifest_.salt;

@@ -241,13 +241,11 @@ TEST_P(DuplicateNodeTest, KnownIssueBlockLevelCloneStartsDuringAPartition) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(majority_count, 1), "majority_count");
 }
 
-// A known issue: the copy gets the messages of a node that has moved.
-TEST_P(DuplicateNodeTest, KnownIssueOnlyVoterAndItsCopyBothServe) {
+TEST_P(DuplicateNodeTest, CopyOfTheOnlyVoterDoesNotServe) {
   StartOriginals(1);
   PartitionNodes({original_}, {copy_});
   StartCopy();
-  const int majority_count = CountMajorities({original_}, {copy_});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(majority_count, 1), "majority_count");
+  EXPECT_EQ(CountMajorities({original_}, {copy_}), 1);
 }
 
 TEST_P(DuplicateNodeTest, DelayedMessagesStopNoNodeThatMovesBackAndForth) {

@@ -52,19 +52,6 @@ class FormerVotersTest : public ClusterFixture {
     return simulator_.RunUntil(has_former_leader, 10s);
   }
 
-  void StartCopiesBeforeAddedNodes() {
-    const std::vector<size_t> added_indexes = {backups_.size(), backups_.size() + 1};
-    for (const size_t index : added_indexes) cluster_->GetMachine(index).Kill();
-    StartFromBackups();
-    ASSERT_TRUE(WaitForFormerMembership());
-    for (const size_t index : added_indexes) {
-      // The longer interval outlasts the second recovery of the copies.
-      simulator_.RunFor(GetParam() % 2 == 0 ? 2s : 10s);
-      cluster_->StartNode(index);
-    }
-    simulator_.RunFor(10s);
-  }
-
   void ExpectRestoredNodesToRejoin() {
     StartFromBackups();
     ASSERT_FALSE(WaitForFormerMembership());
@@ -105,67 +92,11 @@ TEST_P(FormerVotersTest, CopyOfTheOnlyVoterRejoins) {
   ExpectRestoredNodesToRejoin();
 }
 
-// Different entries of one term would pass for equal once the copies meet the current voters.
-TEST_P(FormerVotersTest, CopiesThatResumeSkipTheForgottenTerms) {
-  StartCluster({.node_count = 1 + GetParam() % 2 * 2});
-  for (size_t index = 0; index < cluster_->GetNodeCount(); ++index) {
-    backups_.push_back(cluster_->GetMachine(index).GetDisk().CopyImage());
-  }
-  const auto get_term = [this] {
-    ClusterMember* leader = cluster_->FindMember(GetLeaderIndex(kFirstShard));
-    return leader->replicas().host().FindGroup(kFirstShard)->GetTerm();
-  };
-  for (size_t index = 0; index < backups_.size(); ++index) cluster_->GetMachine(index).Kill();
-  for (size_t index = 0; index < backups_.size(); ++index) cluster_->StartNode(index);
-  ASSERT_EQ(Create("/forgotten"), ErrorCode::kOk);
-  const uint64_t forgotten_term = get_term();
-  for (size_t index = 0; index < backups_.size(); ++index) cluster_->GetMachine(index).LosePower();
-  StartFromBackups();
-  ASSERT_EQ(Create("/other"), ErrorCode::kOk);
-  EXPECT_GT(get_term(), forgotten_term);
-}
-
-// The copy's term is the highest, and its membership lacks the node that asks for its vote.
-TEST_P(FormerVotersTest, ResumedCopyRemovesNoCurrentVoter) {
-  GrowCluster(1, 2);
-  StartCopiesBeforeAddedNodes();
-  cluster_->GetMachine(0).Kill();
-  ExpectFilledDirectory("/data");
-}
-
-// The current voters contact only the one copy that is still a voter.
-TEST_P(FormerVotersTest, ResumedCopiesOfOneHostYieldToTheirWitness) {
-  GrowCluster(3, 2);
-  StartCopiesBeforeAddedNodes();
-  for (const size_t index : {0, 1, 2}) cluster_->GetMachine(index).Kill();
-  ExpectFilledDirectory("/data");
-}
-
-// The copies get the same messages as a whole cluster that has moved to new disks.
-TEST_P(FormerVotersTest, KnownIssueCopiesResumeDuringAPartition) {
-  GrowCluster(3, 3);
+TEST_P(FormerVotersTest, CopiesDoNotResumeDuringAPartition) {
+  GrowCluster(1 + GetParam() % 2 * 2, 3);
+  simulator_.RunFor(60s);
   DelayFirstContact(20s);
-  StartFromBackups();
-  const bool has_resumed = WaitForFormerMembership();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_resumed), "has_resumed");
-}
-
-// Map deltas are matched by their version alone, which both controllers have used.
-TEST_P(FormerVotersTest, KnownIssueResumedCopySpreadsItsClusterMap) {
-  GrowCluster(1, 2);
-  DelayFirstContact(20s);
-  StartFromBackups();
-  ASSERT_TRUE(WaitForFormerMembership());
-  for (int count = 0; count < 100; ++count) {
-    pb::ControlRequest request;
-    request.mutable_set_balancer()->set_enabled(count % 2 == 1);
-    ASSERT_TRUE(cluster_->ControlAt(0, request).ok());
-  }
-  const uint64_t copy_version = cluster_->FindMember(0)->GetMetrics().map_version;
-  ASSERT_LT(cluster_->FindMember(1)->GetMetrics().map_version, copy_version / 2);
-  simulator_.RunFor(30s);
-  const uint64_t peer_version = cluster_->FindMember(1)->GetMetrics().map_version;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peer_version, copy_version), "peer_version");
+  ExpectRestoredNodesToRejoin();
 }
 
 // Until the first contact, the nodes get the same messages as after an ordinary restart.

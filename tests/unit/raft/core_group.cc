@@ -56,7 +56,7 @@ class CoreGroup::Node final : public Environment {
     ADD_FAILURE();
   }
   void SendSnapshot(NodeId /*peer*/) override { ADD_FAILURE(); }
-  KnownPosition GetObservedPosition() const override { return {}; }
+  bool IsEpochOfOtherFiles(uint64_t /*epoch*/) const override { return false; }
   void RecordAbsentVoter(NodeId /*voter*/) override {}
   uint64_t GetDiskEpoch() const override { return disk_epoch; }
 

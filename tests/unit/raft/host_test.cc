@@ -439,15 +439,6 @@ TEST_F(HostTest, RestoredCopyFindsTheCurrentVotersThroughReplicasThatWereAddedAg
   EXPECT_TRUE(cluster.GetStatus(1, kGroup).is_recovering);
 }
 
-TEST_F(HostTest, ClusterRestoredFromCopiesResumesOnceAllVotersAnswer) {
-  for (const NodeId node : {1, 2, 3}) {
-    cluster.GetMachine(node).Kill();
-    GetDisk(node).RestoreCopy(GetDisk(node).CopyImage());
-  }
-  for (const NodeId node : {1, 2, 3}) StartNode(node);
-  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
-}
-
 TEST_F(HostTest, FailedSyncIsFatalAndAcknowledgesNothing) {
   cluster.GetMachine(3).Kill();
   GetDisk(2).GetConditions().fails_syncs = true;

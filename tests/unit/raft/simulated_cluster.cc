@@ -4,8 +4,19 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "raft/copy_acceptor.h"
 
 namespace ridgeway::raft {
+namespace {
+
+SharedLogOptions MakeLogOptions() {
+  return {.block_bytes = 128,
+          .segment_bytes = 32 << 10,
+          .max_retained_bytes = 512 << 10,
+          .min_packing_bytes = 0};
+}
+
+}  // namespace
 
 class SimulatedCluster::Node final : private Transport,
                                      private Host::Handler,
@@ -16,12 +27,7 @@ class SimulatedCluster::Node final : private Transport,
   ~Node() override { cluster_.nodes_.erase(id_); }
 
   Status Start() {
-    const HostOptions options{.node = id_,
-                              .raft = cluster_.options_,
-                              .log = {.block_bytes = 128,
-                                      .segment_bytes = 32 << 10,
-                                      .max_retained_bytes = 512 << 10,
-                                      .min_packing_bytes = 0}};
+    const HostOptions options{.node = id_, .raft = cluster_.options_, .log = MakeLogOptions()};
     auto opened = Host::Open(process_.GetLoop(), process_.GetFileSystem(), *this, *this, options);
     if (!opened.ok()) return opened.status();
     host = *std::move(opened);
@@ -86,6 +92,16 @@ Status SimulatedCluster::StartNode(NodeId node) {
   Status status = process.Emplace<Node>(*this, node, process).Start();
   if (!status.ok()) GetMachine(node).Kill();
   return status;
+}
+
+void SimulatedCluster::AcceptCopy(NodeId node) {
+  simulation::Process& process = GetMachine(node).Start();
+  bool is_accepted = false;
+  const Status status = process.Emplace<CopyAcceptor>().Start(
+      process.GetLoop(), process.GetFileSystem(), {.node = node, .log = MakeLogOptions()},
+      [&](const Status& result) { is_accepted = result.ok(); });
+  EXPECT_TRUE(status.ok() && RetryUntil([&] { return is_accepted; }, 5s));
+  GetMachine(node).LosePower();
 }
 
 void SimulatedCluster::Bootstrap(GroupId group, const std::vector<NodeId>& voters) {

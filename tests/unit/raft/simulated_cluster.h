@@ -29,6 +29,9 @@ class SimulatedCluster {
   // Returns the result of Host::Open.
   Status StartNode(NodeId node);
 
+  // Runs a CopyAcceptor on `node`, which must be down.
+  void AcceptCopy(NodeId node);
+
   // Calls BootstrapGroup on each of `voters` that runs.
   void Bootstrap(GroupId group, const std::vector<NodeId>& voters);
 

@@ -145,9 +145,14 @@ TEST_F(LogDamageTest, TwoMissingManifestsAreRestoredFromTheLog) {
   ASSERT_TRUE(disk.Remove(name).ok() && disk.Remove(name + kSecondCopySuffix).ok());
   ExpectEntryCount(70);
   EXPECT_EQ(wal::ReadManifest(disk)->started_generation, newest_generation);
-  // Nothing shows that the log is complete, so it counts as a copy.
-  EXPECT_FALSE(recovered.has_same_files);
-  EXPECT_NE(log->GetIdentity(), identity);
+  // Nothing shows that the log is complete, and only a commit can record the caller's reaction.
+  EXPECT_TRUE(recovered.may_lack_segments);
+  ExpectEntryCount(70);
+  EXPECT_TRUE(recovered.may_lack_segments);
+  CommitEntries(1, 71, 71);
+  ExpectEntryCount(71);
+  EXPECT_FALSE(recovered.may_lack_segments);
+  EXPECT_EQ(log->GetIdentity(), identity);
 }
 
 TEST_F(LogDamageTest, TwoDamagedManifestsAreRestoredFromTheLog) {
