@@ -105,6 +105,11 @@ class CacheWriter(FileWriter):
                 self._object.file.flush()
         super().flush()
 
+    def finalize(self) -> None:
+        if self.is_pending():  # A cache may have removed its temporary directory by now.
+            self._object.recover_staging_file()
+        super().finalize()
+
     def commit(self) -> None:
         if not self.is_pending():
             return super().commit()

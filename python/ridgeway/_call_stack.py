@@ -27,6 +27,8 @@ _WRAPPER_PACKAGES = {"codecs", "contextlib", "fsspec", "pandas", "pyarrow", "tor
 # The compressors and archive writers of these packages do not close a file that they were passed.
 _ENCODER_PACKAGES = ("bz2", "gzip", "lzma", "pyarrow", "tarfile", "zipfile")
 
+_OPEN_FILE_ENTER_CODE = OpenFile.__enter__.__code__  # Before adapt_open_file wraps it.
+
 _EXIT_STACK_CODES = (ExitStack.__exit__.__code__, AsyncExitStack.__aexit__.__code__)
 
 # arrow::io::internal::CloseFromDestructor, which Arrow's buffered and compressed streams call.
@@ -106,6 +108,16 @@ def is_called_by_wrapper() -> bool:
     return False
 
 
+def is_called_by_failed_wrapper_block() -> bool:
+    """True if the caller is a library's wrapper or encoder that ends its failed `with` block."""
+    for frame in _walk_callers():
+        if _find_block_exception(frame) is not None:
+            return True
+        if _get_package(frame) not in (*_WRAPPER_PACKAGES, *_ENCODER_PACKAGES, "ridgeway"):
+            break
+    return False
+
+
 def list_fsspec_callers() -> list[CodeType]:
     return [frame.f_code for frame in _list_callers_in("fsspec")]
 
@@ -144,7 +156,7 @@ def is_below_finalizer() -> bool:
 
 def is_called_by_open_file_block() -> bool:
     callers = list_fsspec_callers()
-    return OpenFile.__enter__.__code__ in callers and OpenFile.open.__code__ not in callers
+    return _OPEN_FILE_ENTER_CODE in callers and OpenFile.open.__code__ not in callers
 
 
 def is_called_by_zip_file_system(method_name: str) -> bool:

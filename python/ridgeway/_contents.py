@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import errno
+import functools
 from typing import Any
 
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
@@ -10,9 +11,12 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 from ridgeway import Entry
 from ridgeway.object_store import ObjectStore
 
+# Objects that differ within this many bytes from their start are not copies.
+_COMPARED_BYTE_COUNT = 65536
+
 
 class Contents:
-    """The first `entry.size` bytes of the concatenation of a file's objects."""
+    """The first `entry.size` bytes of any of a file's copies, or of its concatenated objects."""
 
     def __init__(self, store: ObjectStore, path: str, entry: Entry) -> None:
         if entry.type == "directory":
@@ -22,27 +26,72 @@ class Contents:
         self._path = path
         self._locations = entry.locations
         self._object_sizes = {0: entry.size} if len(self._locations) == 1 else {}
+        self._copy_index = 0  # Of the last copy that could be read.
 
     def read_range(self, start: int | None, end: int | None) -> bytes:
         """`start` and `end` are the bounds of a slice."""
         start, end, _ = slice(start, end).indices(self.entry.size)
+        if start >= end:
+            return b""
+        layout = getattr(self._store, "layout", None)
+        if layout == "copies":
+            return self._read_any_copy(start, end)
+        try:
+            if layout != "concatenation" and not self._is_unambiguous(end):
+                raise OSError(errno.EIO, "the file's first object is short, and the others may be "
+                              "copies or its continuation; give the object store the layout "
+                              "'copies' or 'concatenation'", self._path)
+            return self._check_length(self._read_concatenation(start, end), start, end)
+        except (FileNotFoundError, IsADirectoryError, NotADirectoryError, KeyError) as error:
+            # fsspec and its mappers take these errors for a path that does not exist.
+            raise OSError(errno.EIO, f"the store lacks one of the file's objects: {error}",
+                          self._path) from error
+
+    def _read_any_copy(self, start: int, end: int) -> bytes:
+        last_error = None
+        for index in (*range(self._copy_index, len(self._locations)), *range(self._copy_index)):
+            try:
+                data = self._store.read_range(self._locations[index], start, end)
+                self._check_length(data, start, end)
+            except (OSError, KeyError) as error:
+                last_error = error
+            else:
+                self._copy_index = index
+                return data
+        raise OSError(errno.EIO, f"none of the file's {len(self._locations)} copies has the bytes "
+                                 f"from offset {start} to {end}", self._path) from last_error
+
+    def _read_concatenation(self, start: int, end: int) -> bytes:
         parts = []
         offset = 0
         for index, location in enumerate(self._locations):
-            if max(offset, start) >= end:
+            if offset >= end:
                 break
-            try:
-                size = self._get_object_size(index)
-                if start < offset + size and size > 0:
-                    parts.append(self._store.read_range(location, max(start - offset, 0),
-                                                        min(end - offset, size)))
-            except (FileNotFoundError, IsADirectoryError, NotADirectoryError, KeyError) as error:
-                # fsspec and its mappers take these errors for a path that does not exist.
-                raise OSError(errno.EIO, f"the store lacks the file's object {location.server}:"
-                                         f"{location.object}", self._path) from error
+            size = self._get_object_size(index)
+            if start < offset + size and size > 0:
+                parts.append(self._store.read_range(location, max(start - offset, 0),
+                                                    min(end - offset, size)))
             offset += size
-        data = b"".join(parts)
-        if len(data) != max(end - start, 0):
+        return b"".join(parts)
+
+    def _is_unambiguous(self, end: int) -> bool:
+        """True if the bytes before offset `end` cannot depend on the layout."""
+        sizes = map(self._get_object_size, range(len(self._locations)))
+        return len(self._locations) < 2 or end <= next(filter(None, sizes), end) or self._has_parts
+
+    @functools.cached_property
+    def _has_parts(self) -> bool:
+        """True if no object is a complete copy, and they are not all truncated copies either."""
+        sizes = [self._get_object_size(index) for index in range(len(self._locations))]
+        if max(sizes) >= self.entry.size:
+            return False
+        heads = (self._store.read_range(location, 0, min(size, _COMPARED_BYTE_COUNT))
+                 for location, size in zip(self._locations, sizes) if size > 0)
+        first_head = next(heads)
+        return any(head[:len(first_head)] != first_head[:len(head)] for head in heads)
+
+    def _check_length(self, data: bytes, start: int, end: int) -> bytes:
+        if len(data) != end - start:
             raise OSError(errno.EIO, f"the file's objects have {len(data)} bytes from offset "
                                      f"{start}, expected {end - start}", self._path)
         return data

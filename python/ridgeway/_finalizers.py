@@ -1,14 +1,18 @@
-"""Orders the finalizers of a reference cycle, which Python runs in no defined order."""
+"""Orders the finalizers of a reference cycle or an exit, which Python runs in no defined order."""
 
 from __future__ import annotations
 
 import atexit
+import ctypes
 import gc
 import sys
-from collections.abc import Callable
-from types import ModuleType
+from collections.abc import Callable, Sequence
+from types import FrameType, FunctionType, ModuleType
 
 from ridgeway import _native
+
+# Enough for four nested wrappers, each with its attribute dictionary.
+_MAX_OWNER_DEPTH = 8
 
 
 class _DeferredCall:
@@ -37,3 +41,22 @@ def call_after_other_finalizers(function: Callable[[], None]) -> None:
         vars(_last_module).setdefault("calls", []).append(_DeferredCall(function))
     else:
         function()
+
+
+def call_after_exit_handlers(function: Callable[[], None]) -> None:
+    """atexit releases the arguments of its handlers after the last one, while threads still run."""
+    atexit.register(id, _DeferredCall(function))
+
+
+def finalize_owners(objects: Sequence[object]) -> None:
+    """Runs the finalizers of the objects that reference `objects`, from the outermost.
+
+    Only for the exit, which would run them next. Python runs no finalizer twice.
+    """
+    levels = [list(objects)]
+    while levels[-1] and len(levels) <= _MAX_OWNER_DEPTH:
+        levels.append([owner for owner in gc.get_referrers(*levels[-1])
+                       if not issubclass(type(owner), (FrameType, FunctionType, ModuleType, type))])
+    for level in reversed(levels[1:]):
+        for owner in level:
+            ctypes.pythonapi.PyObject_CallFinalizer(ctypes.py_object(owner))

@@ -8,6 +8,7 @@ import ctypes
 import io
 import os
 import sys
+import weakref
 from collections.abc import Iterator
 from typing import Any
 
@@ -107,6 +108,13 @@ class StagedObject(NewObject):
         if self._is_complete or self.is_inherited():
             return super().write(data)
         return self.file.write(data)
+
+    def recover_staging_file(self) -> None:
+        """Makes the bytes readable if the path of the open staging file has been removed."""
+        if not self.file.closed and not os.path.exists(self._staging_path):
+            descriptor = os.dup(self.file.fileno())
+            weakref.finalize(self, os.close, descriptor)
+            self._staging_path = f"/proc/self/fd/{descriptor}"
 
     def read_blocks(self) -> Iterator[bytes]:
         """Opens the path again, since a library that was given it may have replaced the file."""

@@ -181,13 +181,21 @@ class Transaction(fsspec.transaction.Transaction):
         except OSError:
             return PendingFiles()
 
-    def check_no_pending_file(self, paths: list[str]) -> None:
-        """Raises if the commit would write a file at or below one of `paths`."""
+    def _list_pending_groups(self) -> list[PendingFiles]:
+        """Includes the caller's transactions on the caches that wrap this file system."""
+        groups = [self.find_pending_files() or PendingFiles()]
         for reference in list(self._wrapping_transactions):
             if (transaction := reference()) and transaction.is_started_by_caller():
-                transaction.check_no_pending_file(paths)
+                groups += transaction._list_pending_groups()
+        return groups
+
+    def has_pending_file(self, path: str) -> bool:
+        return any(group.has_path(path) for group in self._list_pending_groups())
+
+    def check_no_pending_file(self, paths: list[str]) -> None:
+        """Raises if the commit would write a file at or below one of `paths`."""
         checked_paths = set(map(_normalize_path, paths))
-        for file, _ in (self.find_pending_files() or PendingFiles()).files:
+        for file in (file for group in self._list_pending_groups() for file, _ in group.files):
             file_path = _normalize_path(file.path)
             if file.is_pending() and not checked_paths.isdisjoint([file_path, *file_path.parents]):
                 raise OSError(errno.EBUSY, "the file exists only after its transaction, so move "

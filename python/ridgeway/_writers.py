@@ -7,6 +7,7 @@ import errno
 import functools
 import io
 import posixpath
+import secrets
 import sys
 import threading
 import warnings
@@ -14,26 +15,34 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import fsspec
+import fsspec.asyn
 from fsspec.compression import compr
 from fsspec.core import OpenFile
 from fsspec.implementations.zip import ZipFileSystem
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
-from ridgeway import Entry, Location
+from ridgeway import Entry, Location, VersionMismatchError
 from ridgeway._call_stack import (find_wrapper_exception, is_below_finalizer,
-                                  is_called_by_encoder_close, is_called_by_finalizer,
-                                  is_called_by_open_file_block, is_called_by_wrapper,
-                                  is_called_by_zip_file_system, is_called_by_zip_member_close,
-                                  list_block_exceptions, list_call_sites, list_fsspec_callers,
-                                  list_wrapper_exits)
+                                  is_called_by_encoder_close, is_called_by_failed_wrapper_block,
+                                  is_called_by_finalizer, is_called_by_open_file_block,
+                                  is_called_by_wrapper, is_called_by_zip_file_system,
+                                  is_called_by_zip_member_close, list_block_exceptions,
+                                  list_call_sites, list_fsspec_callers, list_wrapper_exits)
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._finalizers import call_after_other_finalizers
 from ridgeway._new_object import NewObject
+from ridgeway._replaced_files import copy_to_trash
+from ridgeway._unclosed_writers import WriteOrder, open_writers, write_orders
 from ridgeway._wrappers import create_open_file_error
 from ridgeway.object_store import ObjectStore
 
 _OPEN_URL_CODE = fsspec.core.open.__code__
+
+_EXIT_LOCK_TIMEOUT_S = 1
+
+# Another client has changed the path since its lookup.
+_CONFLICT_ERRORS = (FileExistsError, FileNotFoundError, VersionMismatchError)
 
 
 class _Codec:
@@ -56,8 +65,19 @@ def adapt_codecs() -> None:
 
 
 def adapt_open_file() -> None:
-    """An OpenFile closes only its member, and leaves the zip archive to a finalizer."""
-    close_member = OpenFile.close
+    """An OpenFile leaves two files to a finalizer: that of a failed open, and a zip archive."""
+    open_member, close_member = OpenFile.__enter__, OpenFile.close
+
+    @functools.wraps(open_member)
+    def enter_open_file(open_file: OpenFile) -> Any:
+        former_files = open_file.fobjects
+        try:
+            return open_member(open_file)
+        except BaseException:
+            files = open_file.fobjects
+            if files is not former_files and isinstance(files[0], FileWriter):
+                files[0].discard()
+            raise
 
     @functools.wraps(close_member)
     def close_open_file(open_file: OpenFile) -> None:
@@ -68,14 +88,15 @@ def adapt_open_file() -> None:
         else:
             close_member(open_file)
 
-    OpenFile.close = close_open_file
+    OpenFile.__enter__, OpenFile.close = enter_open_file, close_open_file
 
 
 class FileWriter(io.BufferedIOBase):
     """Writes one new object, and then gives it the file's name with one write to the service.
 
-    It changes nothing after an error of `write`, after an exception in a `with` block that closes
-    it, or if nobody closes it. In a forked child it is closed, and leaves the object to the parent.
+    It changes nothing after an error of `write`, or after an exception in a `with` block that
+    closes it. If nobody closes it, `finalize` stores it. In a forked child it is closed, and leaves
+    the object to the parent.
     """
 
     def __init__(self, file_system: AbstractFileSystem, store: ObjectStore, path: str, mode: str,
@@ -85,6 +106,7 @@ class FileWriter(io.BufferedIOBase):
         self.mode = mode
         self.autocommit = autocommit
         self.committed_version: int | None = None
+        self.has_last_write_failed = False  # Or it was the end of a wrapper's failed block.
         self._object = NewObject(store)
         self._output: Any = self._object  # Or a compressor that writes to it.
         self._offset = 0
@@ -100,6 +122,13 @@ class FileWriter(io.BufferedIOBase):
         self._is_in_block = is_called_by_open_file_block()
         self._ends_with_trailer = False  # Tracked only in a transaction.
         self._lock = threading.RLock()  # Orders writes, `close` and the end of a transaction.
+        self._opening_thread = threading.current_thread()
+        self.is_unclosed = False  # The program has left it to a finalizer or to the exit.
+        self._trashed_directory: str | None = None
+        self._order = write_orders.setdefault(
+            (file_system.storage_options.get("config"), posixpath.normpath(path)), WriteOrder())
+        self._sequence = next(self._order.sequences)
+        open_writers[self] = self._output
 
     @property
     def closed(self) -> bool:
@@ -121,18 +150,41 @@ class FileWriter(io.BufferedIOBase):
     def __del__(self) -> None:
         # In a cycle, the finalizer of an owner that closes this file may run after this one.
         if self.is_pending():
-            call_after_other_finalizers(self._finalize)
+            call_after_other_finalizers(self.finalize)
         else:
-            self._finalize()
+            self.discard()
 
-    def _finalize(self) -> None:
-        is_unfinished = self.is_pending()
-        omitted_step = "committed" if self.closed else "closed"
-        self.discard()
-        if is_unfinished:
+    def finalize(self) -> None:
+        """Stores a file that nobody has closed, unless it is known to be incomplete."""
+        if not self.is_pending():
+            return
+        if threading.current_thread() is fsspec.asyn.iothread[0]:  # The store may wait for it.
+            return threading.Thread(target=self.finalize, daemon=False).start()
+        if (self.closed or not self.autocommit or self._error or self.has_last_write_failed
+                or self._sequence < self._order.last_overwrite_sequence):
+            omitted_step = "committed" if self.closed else "closed"
+            self.discard()
             message = f"{self.path!r} was not {omitted_step}, so it was not written"
             self._error = OSError(errno.ECANCELED, message)
-            warnings.warn(message, RuntimeWarning)
+            return warnings.warn(message, RuntimeWarning)
+        self.is_unclosed = True
+        self._finish()
+        if self._trashed_directory is not None:
+            warnings.warn(f"{self.path!r} was not closed, and is stored as it was; the former file "
+                          f"is in the trash, in {self._trashed_directory!r}", RuntimeWarning)
+
+    def lock_for_exit(self, locks: contextlib.ExitStack) -> bool:
+        """Returns False if the exit must not store this file. Otherwise `locks` gets its lock."""
+        if self.closed or not self.autocommit:
+            return False
+        thread = self._opening_thread
+        if ((self._is_in_block and thread.daemon and thread.is_alive())
+                or not self._lock.acquire(timeout=_EXIT_LOCK_TIMEOUT_S)):
+            print(f"{self.path!r} was not written, because a daemon thread is still writing it",
+                  file=sys.stderr)
+            return False
+        locks.callback(self._lock.release)
+        return True
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """The finalizer of a wrapper of the io module calls this, and then `close`."""
@@ -158,12 +210,15 @@ class FileWriter(io.BufferedIOBase):
 
     def write(self, data: Any) -> int:
         self._check_open()  # In a forked child, a thread that no longer exists may hold the lock.
-        data = data if isinstance(data, bytes) else memoryview(data).tobytes()
         with self._get_lock():
             self._check_open()
+            self.has_last_write_failed = True
+            data = data if isinstance(data, bytes) else memoryview(data).tobytes()
             with self._discard_on_error():
                 self._output.write(data)
             self._offset += len(data)
+            self.has_last_write_failed = (sys.exc_info()[1] is not None
+                                          and is_called_by_failed_wrapper_block())
             self._ends_with_trailer = (not self.autocommit and is_called_by_encoder_close(self)
                                        and not self._has_failed_block())
         if self._is_archive and is_called_by_zip_member_close():
@@ -206,6 +261,7 @@ class FileWriter(io.BufferedIOBase):
     def start_compression(self, create_compressor: Callable[..., Any]) -> None:
         """Compresses all later writes. `create_compressor` is a value of fsspec's registry."""
         self._output = create_compressor(self._object, mode="w")
+        open_writers[self] = self._output
         self._offset = 0
 
     def close(self) -> None:
@@ -272,6 +328,8 @@ class FileWriter(io.BufferedIOBase):
                 if is_refusal(error):
                     self._object.locations = locations
                 raise
+        if "a" not in self.mode:
+            self._order.last_overwrite_sequence = self._sequence
 
     def discard(self) -> None:
         """Deletes the object, unless a file may have it."""
@@ -342,17 +400,50 @@ class FileWriter(io.BufferedIOBase):
         return self._appended_version
 
     def _store_entry(self, locations: list[Location]) -> Entry:
+        version = self._get_expected_version()
+        if self.is_unclosed:
+            return self._store_unclosed_entry(locations, version)
+        if version is not None:
+            return self._update_entry(locations, version)
+        return self._create_entry(self.path, locations, replace="w" in self.mode)
+
+    def _update_entry(self, locations: list[Location], version: int) -> Entry:
+        return self.fs.client.update(self.path, self._object.tell(), locations, if_version=version)
+
+    def _create_entry(self, path: str, locations: list[Location], replace: bool = False) -> Entry:
         client = self.fs.client
         size = self._object.tell()
-        if (version := self._get_expected_version()) is not None:
-            return client.update(self.path, size, locations, if_version=version)
         try:
-            return client.create(self.path, size, locations, replace="w" in self.mode)
+            return client.create(path, size, locations, replace=replace)
         except FileNotFoundError as error:
             if not is_refusal(error):
                 raise
-            client.mkdir(posixpath.dirname(self.path), parents=True, exist_ok=True)
-            return client.create(self.path, size, locations, replace="w" in self.mode)
+            client.mkdir(posixpath.dirname(path), parents=True, exist_ok=True)
+            return client.create(path, size, locations, replace=replace)
+
+    def _store_unclosed_entry(self, locations: list[Location], version: int | None) -> Entry:
+        """Replaces only a version of the file that is in the trash. The path is never missing."""
+        overwrites = "w" in self.mode
+        while True:
+            is_entry_sent = False
+            try:
+                if version is None and not (overwrites and self.fs.exists(self.path)):
+                    is_entry_sent = True
+                    return self._create_entry(self.path, locations)
+                contents = self.fs._get_contents(self.path)
+                self._trashed_directory = copy_to_trash(self.fs.client, self.fs.object_store,
+                                                        self.path, contents)
+                is_entry_sent = True
+                return self._update_entry(locations, version or contents.entry.version)
+            except OSError as error:
+                if is_entry_sent and not is_refusal(error):
+                    raise
+                if overwrites and is_refusal(error) and isinstance(error, _CONFLICT_ERRORS):
+                    continue
+                other_path = f"{self.path}.unclosed-{secrets.token_hex(4)}"
+                self._create_entry(other_path, locations)
+                raise OSError(errno.EIO, f"the unclosed file is stored as {other_path!r}, because "
+                              "it cannot safely replace the existing one", self.path) from error
 
 
 class TextWriter(io.TextIOWrapper):
@@ -360,6 +451,7 @@ class TextWriter(io.TextIOWrapper):
 
     def __init__(self, writer: FileWriter, **options: Any) -> None:
         self._writer = writer
+        self._has_last_write_failed = False
         super().__init__(writer, **options)  # type: ignore[arg-type]
 
     def __enter__(self) -> TextWriter:
@@ -373,6 +465,17 @@ class TextWriter(io.TextIOWrapper):
 
     def __del__(self) -> None:
         """Unlike the base class's finalizer, leaves the FileWriter to its own."""
+        if self._has_last_write_failed:
+            self._writer.has_last_write_failed = True
+        elif not self._writer.closed:
+            with contextlib.suppress(ValueError):  # After `detach`.
+                self.flush()
+
+    def write(self, text: str) -> int:
+        self._has_last_write_failed = True
+        character_count = super().write(text)
+        self._has_last_write_failed = False
+        return character_count
 
     def close(self) -> None:
         try:

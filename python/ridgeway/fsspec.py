@@ -5,6 +5,7 @@ As there, a returned path starts with the caller's spelling of the root, such as
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import datetime
 import errno
@@ -477,6 +478,9 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
 
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
         self._check_writable(path)
+        with contextlib.suppress(OSError):  # The call belongs to none of several transactions.
+            if not truncate and self._transaction.has_pending_file(self._strip_protocol(path)):
+                return  # The commit sets the time.
         if truncate or not self.exists(path):
             self.pipe_file(path, b"", mode="overwrite" if truncate else "create")
         else:

@@ -12,7 +12,7 @@ import secrets
 import sys
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Literal, Protocol, get_args
 
 import fsspec
 from fsspec.implementations.arrow import ArrowFSWrapper
@@ -22,6 +22,8 @@ from fsspec.implementations.local import LocalFileSystem
 
 from ridgeway import Location
 from ridgeway._native import get_fork_count
+
+Layout = Literal["copies", "concatenation"]
 
 
 class ObjectWriter(Protocol):
@@ -35,7 +37,10 @@ class ObjectWriter(Protocol):
 
 
 class ObjectStore(Protocol):
-    """Maps a location to immutable bytes. It must be picklable to reach a worker process."""
+    """Maps a location to immutable bytes. It must be picklable to reach a worker process.
+
+    An optional attribute `layout` has the meaning that it has for FsspecObjectStore.
+    """
 
     def read_range(self, location: Location, start: int, end: int) -> bytes:
         """Returns the bytes from offset `start` to before `end`."""
@@ -109,12 +114,18 @@ def _find_local_path(file_system: fsspec.AbstractFileSystem, path: str) -> str |
 class FsspecObjectStore:
     """Keeps each object in one file of any fsspec file system."""
 
-    def __init__(self, url: str | os.PathLike[str], servers: Sequence[int] = (0,),
-                 **storage_options: Any) -> None:
+    layout: Layout | None = None
+
+    def __init__(self, url: str | os.PathLike[str], servers: Sequence[int] = (0,), *,
+                 layout: Layout | None = None, **storage_options: Any) -> None:
         """`url` is a directory, or a format string whose path has {object} and optionally {server}.
 
         A new object gets one of `servers` at random. `storage_options` go to the file system.
+        `layout` states what the objects of a file with several locations are.
         """
+        if layout is not None and layout not in get_args(Layout):
+            raise ValueError(f"layout must be 'copies' or 'concatenation', not {layout!r}")
+        self.layout = layout
         if not servers:
             raise ValueError("servers must not be empty")
         self._servers = tuple(servers)

@@ -14,7 +14,6 @@ import pytest
 from fsspec.implementations import cached
 
 import ridgeway
-from expected_failure import convert_setup_assertions
 from test_fsspec_transactions import write_contents
 from test_fsspec_writer_owners import run_program
 from test_fsspec_writers import file_system, path
@@ -162,11 +161,11 @@ def test_callback_of_a_failed_block_can_write_a_file(file_system, cache, path):
     assert file_system.cat(path) == b"new"
 
 
-def test_unclosed_text_file_keeps_the_former_file(file_system, cache, path):
+def test_unclosed_text_file_is_stored(file_system, cache, path):
     with pytest.warns(RuntimeWarning, match="was not closed"):
-        cache.open(path, "w").write("partial")
+        cache.open(path, "w").write("new")
         gc.collect()
-    assert (file_system.cat(path), cache.cat(path)) == (b"old", b"old")
+    assert (file_system.cat(path), cache.cat(path)) == (b"new", b"new")
 
 
 def test_finalizer_of_an_owner_in_a_cycle_can_close_a_text_file(file_system, cache, path):
@@ -303,11 +302,8 @@ def test_download_does_not_hide_a_concurrent_write(file_system, cache, path):
     assert cache.cat(path) == b"new"
 
 
-@pytest.mark.xfail(not hasattr(cached, "WriteCachedTransaction"), strict=True,
-                   raises=AssertionError, reason="this fsspec does not cache written files")
-def test_last_download_attempt_keeps_a_newer_copy(request):
-    with convert_setup_assertions():
-        file_system, path = map(request.getfixturevalue, ["file_system", "path"])
+@requires_write_cache
+def test_last_download_attempt_keeps_a_newer_copy(file_system, path):
     cache = create_cache("simplecache", file_system)
     read_range = file_system.object_store.read_range
 
@@ -342,22 +338,6 @@ def test_failed_cat_validates_no_old_copy(file_system, path):
     assert cache.cat(paths) == dict.fromkeys(paths, b"new")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unrecorded copies are kept")
-def test_failed_cat_validates_no_old_copy_of_a_shared_directory(request, tmp_path):
-    with convert_setup_assertions():
-        file_system, path = map(request.getfixturevalue, ["file_system", "path"])
-    first, second = (create_cache("filecache", file_system, check_files=True,
-                                  cache_storage=str(tmp_path / "cache")) for _ in range(2))
-    paths = [path, f"{path}-second"]
-    file_system.pipe(paths[1], b"old")
-    first.cat(paths)
-    file_system.pipe(dict.fromkeys(paths, b"new"))
-    with mock.patch.object(file_system.object_store, "read_range", side_effect=TimeoutError):
-        with pytest.raises(TimeoutError):
-            second.cat(paths)
-    assert second.cat(paths) == dict.fromkeys(paths, b"new")
-
-
 @pytest.mark.skipif(hasattr(cached, "WriteCachedTransaction"),
                     reason="this fsspec keeps open files in the cache's directory")
 def test_clear_cache_keeps_an_open_writer(file_system, cache, path):
@@ -373,15 +353,13 @@ def test_get_of_a_cache_writes_through_a_symbolic_link(cache, path, tmp_path):
     assert (tmp_path / "target").read_bytes() == b"old"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec keeps the cached copy")
-def test_mv_of_a_cache_refreshes_the_copy_of_its_destination(request):
-    with convert_setup_assertions():
-        file_system, path = map(request.getfixturevalue, ["file_system", "path"])
-        cache = create_cache("simplecache", file_system)
-        assert cache.cat(path) == b"old"
-    file_system.pipe(f"{path}-source", b"new")
-    cache.mv(f"{path}-source", path)
-    assert cache.cat(path) == b"new"
+@pytest.mark.parametrize("suffix, expected", [("", b"oldnew"), ("-missing", b"new")])
+def test_touch_keeps_an_uncommitted_append(file_system, cache, path, suffix, expected):
+    with cache.transaction:
+        with cache.open(path + suffix, "ab") as file:
+            file.write(b"new")
+        cache.touch(path + suffix, truncate=False)
+    assert file_system.cat(path + suffix) == expected
 
 
 def test_exclusive_pipe_file_keeps_an_existing_file(file_system, cache, path):

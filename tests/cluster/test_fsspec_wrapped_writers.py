@@ -19,7 +19,8 @@ import fsspec
 import pytest
 
 from ridgeway.object_store import FsspecObjectStore
-from test_fsspec_writers import file_system, for_each_opener, for_each_wrapper, path
+from test_fsspec_writers import (file_system, for_each_opener, for_each_wrapper, path,
+                                 restore_replaced_files)
 
 __all__ = ["file_system", "path"]  # Fixtures.
 
@@ -122,7 +123,7 @@ def test_exit_of_a_parquet_writer_decides_by_its_own_exception(file_system, path
 
 
 @pytest.mark.parametrize("compression", [None, "gzip"])
-@pytest.mark.parametrize(("statement", "is_stored"), [
+@pytest.mark.parametrize(("statement", "is_closed"), [
     ("del text", False),
     ("text.cycle = text; del text; gc.collect()", False),
     ("del file; gc.collect(); sys.exit()", False),
@@ -131,8 +132,8 @@ def test_exit_of_a_parquet_writer_decides_by_its_own_exception(file_system, path
     ("owner = io.BytesIO(); owner.cycle = owner; weakref.finalize(owner, text.close); del owner; "
      "gc.collect()", True),
     ("owner = Owner(); owner.cycle = owner; del owner; gc.collect()", True)])
-def test_text_wrapper_of_a_pyarrow_stream_stores_only_if_the_program_closes_it(
-        file_system, path, compression, statement, is_stored):
+def test_text_wrapper_of_a_pyarrow_stream_stores_the_file(
+        file_system, path, compression, statement, is_closed):
     pytest.importorskip("pyarrow")
     program = f"""
 import gc, io, pickle, sys, weakref, pyarrow
@@ -145,11 +146,9 @@ text.write("new")
 {statement}
 """
     subprocess.run([sys.executable, "-c", program], input=pickle.dumps(file_system), check=True)
-    if is_stored:
-        with file_system.open(path, compression=compression) as file:
-            assert file.read() == b"new"
-    else:
-        assert file_system.cat(path) == b"old"
+    with file_system.open(path, compression=compression) as file:
+        assert file.read() == b"new"
+    assert restore_replaced_files(file_system, path) == ([] if is_closed else [b"old"])
 
 
 def test_block_of_an_asynchronous_generator_outlasts_its_first_task(file_system, path):
@@ -299,7 +298,7 @@ def test_exclusive_create_does_not_replace_the_complete_file_of_a_thread(file_sy
     path = f"{directory}/file"
     with pytest.raises(FileExistsError), ThreadPoolExecutor(1) as pool, file_system.transaction:
         pool.submit(lambda: gzip.open(file_system.open(path, "wb"), "wb").close()).result()
-        file_system.touch(path, truncate=False)
+        file_system.pipe_file(path, b"", mode="create")
     assert file_system.cat(path).startswith(b"\x1f\x8b")
 
 
@@ -356,7 +355,8 @@ def test_delegated_exit_of_a_text_wrapper_keeps_the_former_file(file_system, pat
     assert file_system.cat(path) == (b"old" if delegates else b"new")
 
 
-def test_interpreter_exits_with_an_open_writer_of_an_asynchronous_store(cluster, path, tmp_path):
+def test_exit_stores_an_open_writer_of_an_asynchronous_store(cluster, file_system, path, tmp_path):
+    path += "-new"
     (tmp_path / "remote_store.py").write_text("""
 import asyncio, fsspec.asyn
 class RemoteFile(fsspec.spec.AbstractBufferedFile):
@@ -374,7 +374,7 @@ file.write(b"partial")
 """, cluster.config_path, path], check=True, timeout=60, capture_output=True, text=True,
                             cwd=tmp_path,
                             env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
-    assert "was not closed" in result.stderr
+    assert (file_system.size(path), result.stderr) == (len(b"partial"), "")
 
 
 def test_store_objects_do_not_accumulate_clients(cluster, tmp_path):

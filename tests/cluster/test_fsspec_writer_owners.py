@@ -18,8 +18,7 @@ from unittest import mock
 import fsspec
 import pytest
 
-from expected_failure import convert_setup_assertions
-from test_fsspec_writers import count_objects, file_system, path
+from test_fsspec_writers import count_objects, file_system, path, restore_replaced_files
 
 __all__ = ["file_system", "path"]  # Fixtures.
 
@@ -52,13 +51,14 @@ def test_close_of_a_zip_file_system_stores_the_archive(file_system, path):
     assert read_member(file_system, path) == b"new"
 
 
-def test_unclosed_zip_file_system_keeps_the_file_and_warns(file_system, path):
+def test_unclosed_zip_file_system_stores_the_archive_and_warns(file_system, path):
     archive = fsspec.filesystem("zip", fo=fsspec.core.OpenFile(file_system, path, "wb"), mode="w")
     archive.pipe_file("member", b"partial")
     with pytest.warns(RuntimeWarning, match="was not closed"):
         del archive
         gc.collect()
-    assert file_system.cat(path) == b"old"
+    assert read_member(file_system, path) == b"partial"
+    assert restore_replaced_files(file_system, path) == [b"old"]
 
 
 @pytest.mark.filterwarnings("ignore")
@@ -108,24 +108,10 @@ def test_members_of_open_files_share_one_archive(file_system, path):
     assert zipfile.ZipFile(io.BytesIO(file_system.cat(path))).namelist() == ["0", "1"]
 
 
-@pytest.mark.filterwarnings("ignore")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finalizer commits the archive")
-def test_open_files_reports_that_its_archive_was_not_stored(request):
-    with convert_setup_assertions():
-        file_system, directory = map(request.getfixturevalue, ["file_system", "directory"])
-    with contextlib.suppress(IsADirectoryError):
-        with fsspec.open_files(f"zip://*::ridgeway://{directory}", "wb", zip={"mode": "w"},
-                               ridgeway=file_system.storage_options)[0] as file:
-            file.write(b"new")
-        del file
-        gc.collect()
-        assert file_system.isfile(directory)
-
-
 @pytest.mark.parametrize("ending", ["del owner; gc.collect()", "sys.exit()"])
-@pytest.mark.parametrize("finalizer, expected", [("self.file.close()", b"new"), ("pass", b"old")])
+@pytest.mark.parametrize("finalizer", ["self.file.close()", "pass"])
 def test_finalizer_of_an_owner_in_a_cycle_can_close_the_file(file_system, path, tmp_path, ending,
-                                                             finalizer, expected):
+                                                             finalizer):
     process = subprocess.run([sys.executable, "-c", f"""
 import gc, pickle, sys
 class Owner:
@@ -139,9 +125,9 @@ owner.file.flush()
 {ending}
 """], input=pickle.dumps(file_system), check=True, stderr=subprocess.PIPE,
                              env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
-    assert file_system.cat(path) == expected, process.stderr
+    assert file_system.cat(path) == b"new", process.stderr
     assert (b"was not closed" in process.stderr, count_objects(tmp_path)) == (
-        (True, 1) if expected == b"old" else (False, 2))
+        (True, 3) if finalizer == "pass" else (False, 2))
 
 
 def test_failed_text_block_of_a_cache_keeps_the_file(file_system, path):
@@ -283,8 +269,7 @@ def test_compressing_open_of_a_cache_stores_the_file(file_system, path, protocol
 
 
 @pytest.mark.parametrize("statement", ["pass", "owner.file.flush()"])
-def test_close_at_the_exit_does_not_wait_for_an_asynchronous_store(file_system, path, tmp_path,
-                                                                   statement):
+def test_close_at_the_exit_reaches_an_asynchronous_store(file_system, path, tmp_path, statement):
     (tmp_path / "remote_store.py").write_text("""
 import fsspec.asyn
 class RemoteFile(fsspec.spec.AbstractBufferedFile):
@@ -306,11 +291,10 @@ class Owner:
 file_system.object_store = ridgeway.object_store.FsspecObjectStore("remote://objects")
 owner = Owner()
 owner.file = file_system.open(path, "w")
-owner.file.write("new")
+owner.file.write("longer")
 {statement}
 """)
-    assert file_system.cat(path) == b"old"
-    assert "I/O thread" in errors
+    assert file_system.size(path) == len("longer"), errors
 
 
 @pytest.mark.parametrize("statements, is_stored", [
@@ -318,7 +302,7 @@ owner.file.write("new")
     ("file = member.open(); del member\nwith file: file.write(b'new')", True),
     ("with suppress(KeyError), member.open() as file: raise KeyError\n"
      "member.close()", False),
-    ("io.TextIOWrapper(member.open()).write('partial')", False)])
+    ("io.TextIOWrapper(member.open()).write('new')", True)])
 def test_opened_member_of_a_chained_zip_url_decides_on_the_archive(file_system, path, statements,
                                                                    is_stored):
     run_program(file_system, path, f"""
@@ -335,13 +319,14 @@ member = file = None
         assert file_system.cat(path) == b"old"
 
 
-def test_unclosed_arrow_stream_over_a_zip_member_keeps_the_former_file(file_system, path):
+def test_unclosed_arrow_stream_over_a_zip_member_stores_the_archive(file_system, path):
     pytest.importorskip("pyarrow")
     run_program(file_system, path, """
 import fsspec, pyarrow
 member = fsspec.open("zip://member::ridgeway://" + path, "wb", zip=dict(mode="w"),
                      ridgeway=file_system.storage_options)
-pyarrow.output_stream(member.open(), buffer_size=4096).write(b"partial")
+pyarrow.output_stream(member.open(), buffer_size=4096).write(b"new")
 del member
 """)
-    assert file_system.cat(path) == b"old"
+    assert read_member(file_system, path) == b"new"
+    assert restore_replaced_files(file_system, path) == [b"old"]

@@ -1,10 +1,9 @@
-"""An fsspec writer publishes only at a deliberate close, and reports every error."""
+"""An fsspec writer publishes at its close, never after a failure, and reports every error."""
 
 import asyncio
 import contextlib
 import errno
 import gc
-import io
 import multiprocessing
 import os
 import subprocess
@@ -35,6 +34,17 @@ def file_system(cluster, tmp_path):
 def path(file_system, directory):
     file_system.pipe(f"{directory}/file", b"old")
     return f"{directory}/file"
+
+
+def restore_replaced_files(file_system, path):
+    """Returns the contents that unclosed writers have replaced at `path`, from the oldest."""
+    directory, name = os.path.split(path)
+    contents = []
+    for tree in file_system.client.list_trash():
+        if os.path.dirname(tree.path) == directory:
+            file_system.client.restore_trash(tree.id)
+            contents.append(file_system.cat(f"{tree.path}/{name}"))
+    return contents
 
 
 def count_objects(tmp_path):
@@ -73,16 +83,6 @@ def test_failed_open_keeps_the_file(file_system, path, options):
         file_system.open(path, "w", **options)
     gc.collect()
     assert file_system.cat(path) == b"old"
-
-
-@pytest.mark.parametrize("open_text", [
-    lambda file_system, path: file_system.open(path, "w", compression="gzip"),
-    lambda file_system, path: io.TextIOWrapper(file_system.open(path, "wb"))])
-def test_unclosed_writer_keeps_the_file_and_warns(file_system, path, tmp_path, open_text):
-    with pytest.warns(RuntimeWarning, match="was not closed"):
-        open_text(file_system, path).write("partial")
-        gc.collect()
-    assert (file_system.cat(path), count_objects(tmp_path)) == (b"old", 1)
 
 
 def test_deliberate_close_during_an_exception_stores_the_file(file_system, path):
@@ -280,12 +280,14 @@ def test_failed_asynchronous_stack_keeps_the_file(file_system, path):
 
 
 @pytest.mark.parametrize("options", [{"buffer_size": 64}, {"compression": "gzip"}])
-def test_unclosed_pyarrow_stream_keeps_the_file(file_system, path, options):
+def test_unclosed_pyarrow_stream_stores_the_file(file_system, path, options):
     pyarrow = pytest.importorskip("pyarrow")
     with pytest.warns(RuntimeWarning, match="was not closed"):
-        pyarrow.output_stream(file_system.open(path, "wb"), **options).write(b"partial")
+        pyarrow.output_stream(file_system.open(path, "wb"), **options).write(b"unclosed")
         gc.collect()
-    assert file_system.cat(path) == b"old"
+    with file_system.open(path, compression=options.get("compression")) as reader:
+        assert reader.read() == b"unclosed"
+    assert restore_replaced_files(file_system, path) == [b"old"]
 
     with file_system.open(path, "wb") as file:
         pyarrow.output_stream(file, **options).write(b"closed file")
@@ -295,13 +297,14 @@ def test_unclosed_pyarrow_stream_keeps_the_file(file_system, path, options):
         assert reader.read() == b"closed file, closed stream"
 
 
-def test_unclosed_parquet_writer_keeps_the_file(file_system, path):
+def test_unclosed_parquet_writer_stores_the_file(file_system, path):
     table = pytest.importorskip("pyarrow").table({"column": [1]})
     parquet = pytest.importorskip("pyarrow.parquet")
     with pytest.warns(RuntimeWarning, match="was not closed"):
         parquet.ParquetWriter(path, table.schema, filesystem=file_system).write(table)
         gc.collect()
-    assert file_system.cat(path) == b"old"
+    assert parquet.read_table(path, filesystem=file_system) == table
+    assert restore_replaced_files(file_system, path) == [b"old"]
 
 
 def test_finalizer_of_the_program_stores_its_file(file_system, path):

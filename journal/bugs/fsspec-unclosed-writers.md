@@ -1,0 +1,35 @@
+# fsspec lost the files that a program did not close
+
+**Symptom.** DuckDB's compressed `COPY` and `EXPORT DATABASE`, and `torch.save(value, file_system.open(path, "wb"))`, succeeded and stored nothing.
+
+**Cause.** Our own decision: a finalizer discarded its writer, so that a partial file could never replace a complete one. But correct programs rely on the finalizer.
+
+**Fix.** The finalizer or the exit stores the file. It cannot know whether the file is complete, so the former one stays recoverable.
+
+| Way to keep the former file | Result |
+| --- | --- |
+| Rename it into a directory, and remove that | The path is missing until the create, and for good after a crash |
+| Put a second entry with the same locations into the trash | The replacement passes them to the garbage queue, which frees the trashed file's data |
+| A new operation that replaces a file and trashes the old one | Free of copies, but the trash holds only directories, and a cluster of 0.2.0 lacks it |
+| **Copy its bytes into a directory, remove that, and update the file if its version is unchanged** | Chosen. It costs one copy and three more writes, only for an unclosed writer of an existing file |
+
+If the copy fails, or an append finds its file changed, nobody can catch the error. So the new bytes are stored beside the file, and the error names that path.
+
+**Wrong guesses.**
+
+- *The finalizers suffice at the exit.* By then fsspec's I/O thread has stopped and `open` is gone, and a leaked writer is never finalized.
+- *An `atexit` handler suffices.* Handlers that were registered earlier, such as that of `logging`, write after it. So the work starts when `atexit` releases its arguments.
+  It first runs the finalizers of the writer's owners, outermost first, or a `GzipFile` would lack its trailer.
+- *A flush shows which Arrow stream has our file.* A compressed stream does not flush the buffered one below it, and the test stored an empty file. If a writer is
+  open at the exit, all buffering Arrow streams are now closed.
+- *Any unclosed writer may be stored.* An existing test failed: the writer of a failed attempt was finalized after the retry, and replaced it. A writer is
+  now dropped if the same process has opened the path later, and has overwritten it.
+- *Any failed `write` marks the file.* Libraries write the wrong type to test for text mode. A rejected argument counts only in the last call.
+
+## Copies were read as a concatenation
+
+With the first of three copies cut to 4 bytes, `0123456789` read as `0123012345`. A store can now name its layout. Without one, a read beyond the first object needs proof
+that the objects are no copies: none has the file's size, and their first 64 KiB differ. Accepting sizes that add up is not enough, since two copies that are cut in half do that.
+Refusing every such read would have broken the concatenations that 0.2.0 documented.
+
+**Tests.** `test_fsspec_unclosed_writers.py` and `test_fsspec_layouts.py`. Four known issues of fsspec's caches and zip files were dropped, because `LocalFileSystem` has them too.
