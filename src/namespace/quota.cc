@@ -14,6 +14,13 @@ pb::QuotaRestriction ComputeOwnRestriction(const pb::QuotaState& state) {
   return ComputeRestriction(state.limits(), Usage::FromProto(state.usage()));
 }
 
+// Does nothing unless the restriction with `path_bytes` has a ceiling.
+void AddCeiling(pb::QuotaState& state, size_t path_bytes, const Usage& change) {
+  pb::QuotaRestriction* const restriction = FindRestriction(state, path_bytes);
+  if (restriction == nullptr || !restriction->has_ceiling()) return;
+  (Usage::FromProto(restriction->ceiling()) + change).CopyTo(*restriction->mutable_ceiling());
+}
+
 }  // namespace
 
 std::optional<Usage> CountUsage(const EntryTree& tree, const EntryRange& entries,
@@ -65,12 +72,23 @@ std::optional<pb::QuotaState> SplitQuotaState(const EntryTree& tree, Partition& 
   child.quota->set_is_exact(true);
   *child.quota->mutable_restrictions() = parent.quota->restrictions();
   TransferUsage(tree, entries, &parent, &child);
+  for (pb::QuotaRestriction& restriction : *child.quota->mutable_restrictions()) {
+    if (!restriction.has_ceiling()) continue;
+    const Usage ceiling =
+        ClampUsage(Usage::FromProto(child.quota->usage()), Usage::FromProto(restriction.ceiling()));
+    ceiling.CopyTo(*restriction.mutable_ceiling());
+    AddCeiling(*parent.quota, restriction.path_bytes(), -ceiling);
+  }
   return std::move(child.quota);
 }
 
 void MergeQuotaState(Partition& parent, const Partition& child) {
   if (child.quota) AddUsage(parent, Usage::FromProto(child.quota->usage()));
   if (!child.quota || !child.quota->is_exact()) InvalidateUsage(parent);
+  if (!parent.quota || !child.quota) return;
+  for (const pb::QuotaRestriction& restriction : child.quota->restrictions()) {
+    AddCeiling(*parent.quota, restriction.path_bytes(), Usage::FromProto(restriction.ceiling()));
+  }
 }
 
 void RenameRestrictions(Partition& partition, std::string_view old_prefix,
@@ -116,13 +134,34 @@ void SetRestriction(pb::QuotaState& state, std::string_view path,
   added.set_path_bytes(path.size());
 }
 
+pb::QuotaRestriction* FindRestriction(pb::QuotaState& state, size_t path_bytes) {
+  auto& restrictions = *state.mutable_restrictions();
+  const auto found = std::ranges::find(restrictions, path_bytes, &pb::QuotaRestriction::path_bytes);
+  return found == restrictions.end() ? nullptr : &*found;
+}
+
+pb::QuotaRestriction MergeRestrictions(const pb::QuotaRestriction& stored,
+                                       const pb::QuotaRestriction& logged) {
+  pb::QuotaRestriction merged = logged.is_unconfirmed() ? stored : pb::QuotaRestriction();
+  if (stored.is_local()) {
+    merged.clear_refuses_entries();
+    merged.clear_refuses_bytes();
+  }
+  // Only the quota's shard ends a refusal of its own.
+  const bool is_local = logged.is_local() && !IsRestrictive(merged);
+  merged.MergeFrom(logged);
+  merged.set_is_local(is_local);
+  if (stored.has_ceiling() && merged.has_limits()) *merged.mutable_ceiling() = stored.ceiling();
+  return merged;
+}
+
 bool HaveRestriction(const PartitionTable& partitions, std::string_view path,
                      const pb::QuotaRestriction& restriction) {
   bool is_equal = true;
   partitions.VisitBelow(path, [&](const Partition& partition) {
     const auto stored =
         partition.quota ? GetRestriction(*partition.quota, path) : pb::QuotaRestriction();
-    is_equal &= partition.quota && HaveSameEffect(stored, restriction) &&
+    is_equal &= partition.quota && HaveSameEffect(stored, restriction) && !stored.is_local() &&
                 stored.limits().SerializeAsString() == restriction.limits().SerializeAsString();
   });
   return is_equal;

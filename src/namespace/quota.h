@@ -71,6 +71,13 @@ pb::QuotaRestriction GetRestriction(const pb::QuotaState& state, std::string_vie
 void SetRestriction(pb::QuotaState& state, std::string_view path,
                     const pb::QuotaRestriction& restriction);
 
+// Returns null if `state` has no restriction with `path_bytes`.
+pb::QuotaRestriction* FindRestriction(pb::QuotaState& state, size_t path_bytes);
+
+// Returns the restriction of a partition that had `stored`, after its shard has logged `logged`.
+pb::QuotaRestriction MergeRestrictions(const pb::QuotaRestriction& stored,
+                                       const pb::QuotaRestriction& logged);
+
 // Returns true if `partition` holds all below its directory, and so enforces that quota by itself.
 inline bool HoldsWholeSubtree(const Partition& partition) {
   return partition.range.IsFull() && partition.boundaries.empty();

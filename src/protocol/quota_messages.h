@@ -33,9 +33,23 @@ struct Usage {
   }
   Usage operator-() const { return {-entry_count, -size_bytes}; }
   Usage operator-(const Usage& other) const { return *this + -other; }
+  Usage operator/(int64_t divisor) const { return {entry_count / divisor, size_bytes / divisor}; }
   Usage& operator+=(const Usage& other) { return *this = *this + other; }
   bool operator==(const Usage&) const = default;
 };
+
+// Limits each component to the range from 0 to that of `maximum`.
+inline Usage ClampUsage(const Usage& usage, const Usage& maximum) {
+  return {std::max<int64_t>(std::min(usage.entry_count, maximum.entry_count), 0),
+          std::max<Usage::Bytes>(std::min(usage.size_bytes, maximum.size_bytes), 0)};
+}
+
+// An absent limit becomes 0.
+inline Usage ToUsage(const pb::QuotaLimits& limits) {
+  constexpr uint64_t kMaxEntryCount = INT64_MAX >> 12;  // Unreachable, and no sum overflows.
+  return {static_cast<int64_t>(std::min(limits.entry_count(), kMaxEntryCount)),
+          limits.size_bytes()};
+}
 
 inline bool HasLimit(const pb::QuotaLimits& limits) {
   return limits.has_entry_count() || limits.has_size_bytes();

@@ -1,7 +1,9 @@
 #include "shard/coordination/preparation.h"
 
+#include "base/check.h"
 #include "namespace/moved_entries.h"
 #include "namespace/quota.h"
+#include "shard/state/quota_ceiling.h"
 
 namespace ridgeway {
 
@@ -34,6 +36,15 @@ void DescribeSource(const Namespace& name_space, const EntrySlot& source,
   }
   usage.CopyTo(*intent.mutable_usage());
   if (source.is_directory()) intent.set_version_clock(name_space.version_clock());
+  intent.clear_moved_ceiling();
+  if (!source.exists || !HasCeilingAbove(*source.parent.partition, intent.path())) return;
+  Usage carried_usage;
+  const auto add_entry = [&](const EntryKey&, const StoredEntry& entry) {
+    carried_usage += Usage::FromEntry(entry.attributes);
+    return true;
+  };
+  RIDGEWAY_CHECK(VisitEntryBatch(intent.entries(), add_entry).ok());
+  carried_usage.CopyTo(*intent.mutable_moved_ceiling());
 }
 
 pb::ShardRequest Preparation::MakePrepareRequest() const {

@@ -7,6 +7,7 @@
 #include "namespace/quota.h"
 #include "shard/migration/inline_entries.h"
 #include "shard/recovery/suspension.h"
+#include "shard/state/quota_ceiling.h"
 
 namespace ridgeway {
 namespace {
@@ -251,7 +252,8 @@ void Migration::StartHoldTimer() {
   });
 }
 
-void Migration::RecordHandover(const Partition& partition) {
+// Returns the partition as the destination must prepare it.
+pb::Partition Migration::RecordHandover(const Partition& partition) {
   handover_.emplace();
   handover_->set_partition_version(partition.version);
   // Few clients know the route of a boundary that a rename made, and the fence table is limited.
@@ -262,20 +264,17 @@ void Migration::RecordHandover(const Partition& partition) {
     handover_->set_fence_end_time_us(std::chrono::ceil<std::chrono::seconds>(end_time) / 1us);
   }
   handover_->set_effect_count(partition.outgoing.effect_count);
-  if (!partition.quota || partition.quota->is_exact()) return;
-  if (is_inline_) {
-    copied_usage_ =
-        CountUsage(context_.state.name_space.tree(), {partition.directory_key, partition.range})
-            .value_or(Usage());
-  }
-  copied_usage_.CopyTo(*handover_->mutable_counted_usage());
-}
-
-pb::Partition Migration::DescribePartition(const Partition& partition) const {
   pb::Partition prepared = partition.ToProtoWithoutBoundaries(destination_);
   if (partition.quota && !partition.quota->is_exact()) {
+    if (is_inline_) {
+      copied_usage_ =
+          CountUsage(context_.state.name_space.tree(), {partition.directory_key, partition.range})
+              .value_or(Usage());
+    }
+    copied_usage_.CopyTo(*handover_->mutable_counted_usage());
     copied_usage_.CopyTo(*prepared.mutable_counted_usage());
   }
+  *handover_->mutable_exported_restrictions() = ExportCeilings(context_.state, partition, prepared);
   return prepared;
 }
 
@@ -284,12 +283,11 @@ void Migration::SendInline(const Partition& partition) {
   std::optional<std::string> entries = EncodeInlineEntries(
       name_space.tree(), {partition.directory_key, partition.range}, kMaxInlineBytes);
   if (!entries) return Fail(ErrorCode::kUnavailable, "the partition is too large for one message");
-  RecordHandover(partition);
   pb::ShardRequest request = MakeImportRequest(partition);
   pb::ImportIntent& staged = *request.mutable_command()->mutable_prepare()->mutable_staged();
   staged.set_inline_entries(*std::move(entries));
   *staged.mutable_boundary_changes() = DiffBoundaries({}, partition.boundaries);
-  *staged.mutable_prepared() = DescribePartition(partition);
+  *staged.mutable_prepared() = RecordHandover(partition);
   staged.set_version_clock(name_space.version_clock());
   staged.set_id_base(name_space.id_base());
   *staged.mutable_garbage_settings() = name_space.store().garbage_queue().header().settings();
@@ -299,11 +297,10 @@ void Migration::SendInline(const Partition& partition) {
 }
 
 void Migration::SendLastChunk(const Partition& partition) {
-  RecordHandover(partition);
   pb::ImportChunk chunk;
   chunk.set_effects(std::move(effects_));
   *chunk.mutable_boundary_changes() = boundaries_.PopChanges(kChunkBytes);
-  *chunk.mutable_prepare() = DescribePartition(partition);
+  *chunk.mutable_prepare() = RecordHandover(partition);
   chunk.set_version_clock(context_.state.name_space.version_clock());
   chunk.set_id_base(context_.state.name_space.id_base());
   *chunk.mutable_garbage_settings() =

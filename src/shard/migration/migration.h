@@ -56,8 +56,7 @@ class Migration final : public Preparation {
   void RequestHold(const Partition& partition);
   void StartHoldTimer();
   void ThrottleWrites(uint64_t memory_limit_bytes);
-  void RecordHandover(const Partition& partition);
-  pb::Partition DescribePartition(const Partition& partition) const;
+  pb::Partition RecordHandover(const Partition& partition);
   void SendInline(const Partition& partition);
   void SendLastChunk(const Partition& partition);
   void OnChunkProgress(const Status& status);

@@ -30,8 +30,10 @@ QuotaAggregator::QuotaAggregator(EntryId directory_id, ShardId shard, pb::QuotaL
     : directory_id_(directory_id),
       shard_(shard),
       limits_(std::move(limits)),
-      restriction_(HasLimit(limits_) ? std::move(restriction) : pb::QuotaRestriction()) {
+      restriction_(std::move(restriction)) {
+  if (!HasLimit(limits_) || restriction_.is_local()) restriction_.Clear();
   restriction_.clear_is_unconfirmed();
+  restriction_.clear_ceiling();
 }
 
 bool QuotaAggregator::HasSilentOwner() const {
@@ -78,6 +80,14 @@ pb::QuotaRestriction QuotaAggregator::restriction() const {
   restriction.set_is_unconfirmed(IsRestrictive(restriction) && missing_checksum_ != 0 &&
                                  (HasSilentOwner() || depends_on_unreported_usage));
   return restriction;
+}
+
+std::optional<Usage> QuotaAggregator::ComputeShare() const {
+  if (!has_share_) return std::nullopt;
+  const int64_t shard_count = std::ranges::count_if(
+      members_, [](const auto& member) { return member.second.reply.partition_count() > 0; });
+  const Usage limits = ToUsage(limits_);
+  return ClampUsage(limits - latest_usage_, limits) / std::max<int64_t>(shard_count, 1);
 }
 
 QuotaAggregator::ShardUsageList QuotaAggregator::SaveUsages() const {
@@ -235,7 +245,10 @@ bool QuotaAggregator::SumReplies(TimePoint now) {
   if (has_new_gap) search_interval_ = kMinSearchInterval;
   // One more round tells whether a partition only moved between two replies.
   if (previous_checksum == 0) first_search_round_ = round_ + 2;
+  if (!gap_start_time_) gap_start_time_ = now;
+  has_share_ = missing_checksum_ == 0 || now - *gap_start_time_ >= kConfirmationDelay;
   if (missing_checksum_ == 0) {
+    gap_start_time_.reset();
     restriction_missing_checksum_ = 0;
     for (auto& [shard, member] : members_) {
       member.base_checksum = member.reply.tiling_checksum();

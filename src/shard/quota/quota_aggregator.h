@@ -35,6 +35,9 @@ class QuotaAggregator {
   const pb::QuotaLimits& limits() const { return limits_; }
   // It is unconfirmed if the sum may lack or repeat a partition of a shard that does not answer.
   pb::QuotaRestriction restriction() const;
+  // Returns an equal part of the unused limits for each shard. Returns nothing until the first sum,
+  // and for kConfirmationDelay after the sum begins to lack or repeat a partition.
+  std::optional<Usage> ComputeShare() const;
   uint64_t round() const { return round_; }
   size_t pending_poll_count() const { return pending_poll_count_; }
 
@@ -123,6 +126,9 @@ class QuotaAggregator {
   uint64_t missing_checksum_ = 0;           // 0 if the replies cover each partition once.
   uint64_t exact_round_ = 0;                // Of `usage_`.
   std::optional<RoundSum> unverified_sum_;  // The latest, if only a later round must confirm it.
+
+  std::optional<TimePoint> gap_start_time_;  // Since then, `missing_checksum_` is not 0.
+  bool has_share_ = false;
 
   uint64_t first_search_round_ = 0;
   TimePoint search_time_;

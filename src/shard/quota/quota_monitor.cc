@@ -20,6 +20,7 @@ pb::QuotaRestriction MakeRestriction(const QuotaAggregator& aggregator,
   restriction.clear_limits();
   if (HasLimit(aggregator.limits()) && !HoldsWholeSubtree(partition)) {
     *restriction.mutable_limits() = aggregator.limits();
+    if (const auto share = aggregator.ComputeShare()) share->CopyTo(*restriction.mutable_share());
   }
   return restriction;
 }

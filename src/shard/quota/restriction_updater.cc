@@ -3,10 +3,35 @@
 #include <set>
 
 #include "base/coverage.h"
-#include "namespace/quota.h"
+#include "shard/state/quota_ceiling.h"
 
 namespace ridgeway {
 namespace {
+
+// With fewer, a shard that has added one file could not replace it through a temporary file.
+constexpr int64_t kMinShareEntryCount = 2;
+
+Usage GetShare(const pb::QuotaRestriction& answer) {
+  Usage share = Usage::FromProto(answer.share());
+  share.entry_count = std::max(share.entry_count, kMinShareEntryCount);
+  return share;
+}
+
+// The middle of the adequate range, so that the next change needs a quarter of the share.
+void AddCeilingChange(const std::string& path, const pb::QuotaRestriction& answer,
+                      pb::ShardCommand& command) {
+  pb::CeilingChange& change = *command.mutable_quota()->mutable_ceiling_change();
+  change.set_path(path);
+  const Usage share = GetShare(answer);
+  (share - share / 4).CopyTo(*change.mutable_allowance());
+}
+
+pb::ShardRequest MakeQuery(const std::string& path) {
+  pb::ShardRequest request;
+  request.mutable_routed_quota()->set_path(path);
+  request.mutable_routed_quota()->set_reads_restriction(true);
+  return request;
+}
 
 // The command skips a partition that is renamed, split or migrated before it is applied.
 pb::ShardCommand MakeRestrictionCommand(const PartitionTable& partitions, const std::string& path) {
@@ -29,9 +54,9 @@ bool ChangesRestriction(const PartitionTable& partitions, const std::string& pat
   partitions.VisitBelow(path, [&](const Partition& partition) {
     if (!partition.quota) return;
     const pb::QuotaRestriction restriction = GetRestriction(*partition.quota, path);
-    pb::QuotaRestriction merged = restriction;
-    merged.MergeFrom(estimate);
-    is_found |= IsRestrictive(merged) && !HaveSameEffect(merged, restriction);
+    const pb::QuotaRestriction merged = MergeRestrictions(restriction, estimate);
+    is_found |= (IsRestrictive(merged) || IsRestrictive(restriction)) &&
+                !HaveSameEffect(merged, restriction);
   });
   return is_found;
 }
@@ -41,13 +66,17 @@ bool ChangesRestriction(const PartitionTable& partitions, const std::string& pat
 void RestrictionUpdater::HandlePoll(const pb::QuotaPoll& poll, Task done) {
   QuotaContact& contact = contacts_[poll.path()];
   contact.time = context_.loop.Now();
+  contact.has_timed_out = false;
   if (contact.is_updating) {  // Its answer may be older than this poll.
     contact.on_updated = [this, poll, done = std::move(done)]() mutable {
       HandlePoll(poll, std::move(done));
     };
     return;
   }
-  if (HaveRestriction(context_.state.name_space.partitions(), poll.path(), poll.restriction())) {
+  const Allowance allowance = ClassifyAllowance(poll.path(), poll.restriction());
+  if (allowance != Allowance::kTooLarge &&
+      HaveRestriction(context_.state.name_space.partitions(), poll.path(), poll.restriction())) {
+    if (allowance == Allowance::kTooSmall) RenewAllowance(poll.path());
     return done();
   }
   contact.on_updated = std::move(done);
@@ -67,49 +96,90 @@ void RestrictionUpdater::QuerySilentQuotas() {
     }
   });
   for (const std::string& path : restricted_paths) {
-    if (is_silent(*contacts_.try_emplace(path, QuotaContact{now}).first)) QueryOwner(path);
+    const auto contact = contacts_.try_emplace(path, QuotaContact{now}).first;
+    if (contact->second.has_timed_out) LogEstimate(path);
+    if (is_silent(*contact)) QueryOwner(path);
   }
   std::erase_if(contacts_, is_silent);
 }
 
+// The allowance is adequate if it cannot be changed. Without a ceiling, it is too large.
+RestrictionUpdater::Allowance RestrictionUpdater::ClassifyAllowance(
+    const std::string& path, const pb::QuotaRestriction& answer) const {
+  if (!answer.has_share() || context_.state.feature_version < kQuotaCeilingFeatureVersion ||
+      context_.node.space_level > SpaceLevel::kRemovalsOnly) {
+    return Allowance::kAdequate;
+  }
+  const ShardQuota sum = SumShardQuota(context_.state, path);
+  const Usage share = GetShare(answer);
+  const auto has_limited_excess = [&](const Usage& excess) {
+    return (answer.limits().has_entry_count() && excess.entry_count > 0) ||
+           (answer.limits().has_size_bytes() && excess.size_bytes > 0);
+  };
+  if (sum.ceiling_count < sum.partition_count || has_limited_excess(sum.GetAllowance() - share)) {
+    return Allowance::kTooLarge;
+  }
+  return has_limited_excess(share / 2 - sum.GetAllowance()) ? Allowance::kTooSmall
+                                                            : Allowance::kAdequate;
+}
+
+// No poll waits for this: a fast writer needs it at each poll, and a slow commit would then hide
+// the shard's usage from the quota.
+void RestrictionUpdater::RenewAllowance(const std::string& path) {
+  if (!renewing_paths_.insert(path).second) return;
+  auto on_reply = [this, path](ShardId, const pb::ShardReply& reply) {
+    const auto finish = [this, path](const pb::ShardReply&) { renewing_paths_.erase(path); };
+    const pb::QuotaRestriction& answer = reply.quota().restriction();
+    if (ClassifyAllowance(path, answer) == Allowance::kAdequate) return finish(reply);
+    pb::ShardCommand command;
+    AddCeilingChange(path, answer, command);
+    commands_.Run(command, finish);
+  };
+  caller_.CallKeyOwner({path, 0}, MakeQuery(path), kQueryTimeout, std::move(on_reply));
+}
+
 // Omits the last known usage of the other shards, whose entries may since have moved here or gone.
-pb::QuotaRestriction RestrictionUpdater::EstimateRestriction(const std::string& path) const {
-  Usage usage;
-  pb::QuotaLimits limits;
-  context_.state.name_space.partitions().VisitBelow(path, [&](const Partition& partition) {
-    if (!partition.quota) return;
-    usage += Usage::FromProto(partition.quota->usage());
-    limits.MergeFrom(GetRestriction(*partition.quota, path).limits());
-  });
-  pb::QuotaRestriction restriction = ComputeRestriction(limits, usage);
+void RestrictionUpdater::LogEstimate(const std::string& path) {
+  ShardQuota sum = SumShardQuota(context_.state, path);
+  if (sum.ceiling_count > 0) {
+    const Usage ceiling = ClampUsage(sum.ceiling, ToUsage(sum.limits));
+    if (sum.limits.has_entry_count()) sum.limits.set_entry_count(ceiling.entry_count);
+    if (sum.limits.has_size_bytes())
+      sum.limits.set_size_bytes(static_cast<uint64_t>(ceiling.size_bytes));
+  }
+  pb::QuotaRestriction restriction = ComputeRestriction(sum.limits, sum.usage);
   restriction.set_is_unconfirmed(true);
-  return restriction;
+  restriction.set_is_local(sum.ceiling_count > 0);
+  const PartitionTable& partitions = context_.state.name_space.partitions();
+  if (!ChangesRestriction(partitions, path, restriction)) return;
+  RIDGEWAY_COVER("quota.restriction_unconfirmed");
+  pb::ShardCommand command = MakeRestrictionCommand(partitions, path);
+  *command.mutable_quota()->mutable_poll()->mutable_restriction() = restriction;
+  commands_.Run(command, nullptr);
 }
 
 void RestrictionUpdater::QueryOwner(const std::string& path) {
   contacts_.at(path).is_updating = true;
   const PartitionTable& partitions = context_.state.name_space.partitions();
-  pb::ShardRequest request;
-  request.mutable_routed_quota()->set_path(path);
-  request.mutable_routed_quota()->set_reads_restriction(true);
   auto on_reply = [this, &partitions, path, command = MakeRestrictionCommand(partitions, path)](
                       ShardId, const pb::ShardReply& reply) mutable {
     pb::QuotaRestriction& restriction =
         *command.mutable_quota()->mutable_poll()->mutable_restriction();
+    contacts_.at(path).has_timed_out = reply.timed_out();
     // FAILED means that the path is no directory, and so has no quota.
     if (reply.outcome() == pb::ShardReply::OK || reply.outcome() == pb::ShardReply::FAILED) {
       restriction = reply.quota().restriction();
-      if (!HaveRestriction(partitions, path, restriction)) return LogRestriction(command);
-    } else if (reply.timed_out()) {
-      restriction = EstimateRestriction(path);
-      if (ChangesRestriction(partitions, path, restriction)) {
-        RIDGEWAY_COVER("quota.restriction_unconfirmed");
+      const bool changes_ceiling = ClassifyAllowance(path, restriction) != Allowance::kAdequate;
+      if (changes_ceiling) AddCeilingChange(path, restriction, command);
+      restriction.clear_share();
+      if (changes_ceiling || !HaveRestriction(partitions, path, restriction)) {
         return LogRestriction(command);
       }
     }
+    if (reply.timed_out()) LogEstimate(path);
     FinishUpdate(path);
   };
-  caller_.CallKeyOwner({path, 0}, std::move(request), kQueryTimeout, std::move(on_reply));
+  caller_.CallKeyOwner({path, 0}, MakeQuery(path), kQueryTimeout, std::move(on_reply));
 }
 
 void RestrictionUpdater::LogRestriction(const pb::ShardCommand& command) {

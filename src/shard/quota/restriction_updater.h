@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "shard/coordination/command_runner.h"
@@ -9,7 +10,8 @@ namespace ridgeway {
 
 // Keeps the restrictions of this shard's partitions equal to those of their quotas. It logs only
 // what the quota's present leader has answered, since a poll may be late or from a deposed leader.
-// While that leader is silent, it adds an unconfirmed restriction at the last known limits.
+// It also keeps the shard's allowance between half of its share and all of it. While that leader is
+// silent, it adds an unconfirmed restriction for as long as no allowance is left.
 class RestrictionUpdater {
  public:
   // After this long without a poll, the shard asks the quota's owner by itself.
@@ -20,8 +22,8 @@ class RestrictionUpdater {
   RestrictionUpdater(const ShardContext& context, CommandRunner& commands)
       : context_(context), commands_(commands), caller_(context) {}
 
-  // Updates the partitions at or below the poll's path unless they have its restriction, and then
-  // runs `done`. Drops `done` if another poll for the path arrives first.
+  // Updates the partitions at or below the poll's path unless they have its restriction and at most
+  // its share, and then runs `done`. Drops `done` if another poll for the path arrives first.
   void HandlePoll(const pb::QuotaPoll& poll, Task done);
 
   void QuerySilentQuotas();
@@ -30,10 +32,15 @@ class RestrictionUpdater {
   struct QuotaContact {
     TimePoint time;  // Of the last poll or query.
     bool is_updating = false;
+    bool has_timed_out = false;  // The last query, and no poll has arrived since.
     Task on_updated;
   };
 
-  pb::QuotaRestriction EstimateRestriction(const std::string& path) const;
+  enum class Allowance : uint8_t { kAdequate, kTooLarge, kTooSmall };
+
+  Allowance ClassifyAllowance(const std::string& path, const pb::QuotaRestriction& answer) const;
+  void RenewAllowance(const std::string& path);
+  void LogEstimate(const std::string& path);
   void QueryOwner(const std::string& path);
   void LogRestriction(const pb::ShardCommand& command);
   void FinishUpdate(const std::string& path);
@@ -42,6 +49,7 @@ class RestrictionUpdater {
   CommandRunner& commands_;
   ShardCaller caller_;
   std::map<std::string, QuotaContact> contacts_;  // By the quota's path.
+  std::set<std::string> renewing_paths_;
 };
 
 }  // namespace ridgeway

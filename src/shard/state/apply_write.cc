@@ -5,6 +5,7 @@
 #include "namespace/quota.h"
 #include "namespace/trash.h"
 #include "shard/state/apply_command.h"
+#include "shard/state/quota_ceiling.h"
 
 namespace ridgeway {
 namespace {
@@ -89,7 +90,8 @@ bool IsCurrent(const PreparedDestination& destination, const EntrySlot& source) 
   return false;
 }
 
-WriteOutcome DecidePreparedRename(ShardState& state, const PreparedDestination& destination) {
+WriteOutcome DecidePreparedRename(ShardState& state, const Request& request,
+                                  const PreparedDestination& destination) {
   const EntrySlot& source = state.executor.source();
   if (destination.intent_id == 0) {
     RIDGEWAY_COVER("shard.optimistic_rename_refused");
@@ -97,6 +99,7 @@ WriteOutcome DecidePreparedRename(ShardState& state, const PreparedDestination& 
     return {.result = {Disposition::kRefused}};
   }
   state.name_space.EraseEntry(source);
+  MoveCeilings(state, *source.parent.partition, request.destination, -GetUsage(source));
   pb::Transaction& record = state.transactions[destination.transaction];
   *record.mutable_id() = MakeTransactionId(state.shard(), destination.transaction);
   record.set_committed(true);
@@ -153,7 +156,7 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
   bool committed_destination = false;
   if (outcome.kind == WriteOutcome::Kind::kNeedsTransaction &&
       IsCurrent(destination, state.executor.source())) {
-    outcome = DecidePreparedRename(state, destination);
+    outcome = DecidePreparedRename(state, request, destination);
     committed_destination = outcome.result.disposition == Disposition::kAnswered;
   } else if (outcome.kind == WriteOutcome::Kind::kNeedsTransaction) {
     const uint64_t transaction = BeginWriteTransaction(state, request);

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "shard/state/apply_command.h"
+#include "shard/state/quota_ceiling.h"
 
 // The coordinator's record, from begin to finish.
 namespace ridgeway {
@@ -45,12 +46,21 @@ bool DecideMigration(ShardState& state, const pb::Route& migration, const pb::De
   const Partition moved = state.name_space.ExtractPartition(*partition);
   state.handovers.RecordHandover(moved, state.shard(), migration.shard(), /*is_import=*/false,
                                  decide.counted_usage());
+  KeepUnexportedCeilings(state, moved, decide.exported_restrictions());
   state.name_space.store().AddGarbage(GarbageKind::kMigrated, {moved.directory_key, moved.range});
   state.name_space.forwardings()[moved.directory_id].Assign(
       {moved.range, migration.shard(), moved.version + 1});
   if (decide.fence_end_time_us() != 0) AddFence(state, moved, decide.fence_end_time_us());
   state.counters.set_migrations(state.counters.migrations() + 1);
   return true;
+}
+
+void TransferCeiling(ShardState& state, const pb::CeilingTransfer& transfer) {
+  EntrySlot source;
+  state.name_space.FindEntry(transfer.source_path(), source);
+  if (!source.exists) return;
+  MoveCeilings(state, *source.parent.partition, transfer.destination_path(),
+               -Usage::FromProto(transfer.usage()));
 }
 
 void DecideWrite(ShardState& state, const pb::ClientWrite& write, const pb::Decide& decide) {
@@ -92,6 +102,7 @@ CommandResult ApplyBeginExport(ShardState& state, const pb::MigrateRequest& requ
     pb::Transaction& transaction = state.BeginTransaction(0);
     *transaction.mutable_migration() = result.reply.routes(0);
     partition->outgoing = {.transaction = transaction.id().number()};
+    AddMissingRestrictions(state, *partition);
   } else if (state.transactions.at(partition->outgoing.transaction).migration().shard() !=
              request.destination()) {
     return CommandResult::FromOutcome(pb::ShardReply::CONFLICT,
@@ -115,6 +126,7 @@ CommandResult ApplyDecide(ShardState& state, const pb::Decide& decide) {
   *local.mutable_transaction() = transaction.id();
   if (committed) {
     transaction.set_committed(true);
+    if (decide.has_ceiling_transfer()) TransferCeiling(state, decide.ceiling_transfer());
     for (const pb::Participant& participant : decide.participants()) {
       if (participant.shard() == state.shard()) {
         *local.mutable_committed_intent_ids() = participant.intent_ids();

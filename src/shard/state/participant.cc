@@ -8,6 +8,7 @@
 #include "namespace/quota.h"
 #include "shard/recovery/suspension.h"
 #include "shard/state/apply_command.h"
+#include "shard/state/quota_ceiling.h"
 
 // The prepare step of each kind of intent. A repeated prepare returns the existing intent.
 namespace ridgeway {
@@ -103,6 +104,10 @@ CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent
     AppendDirectoryRoutes(slot.entry.attributes.id,
                           slot.parent.partition->GetBoundary(slot.path).hints,
                           *result.reply.mutable_boundary_hints());
+  }
+  if (!destination.hints().empty()) {
+    *result.reply.mutable_quota()->mutable_inherited_restrictions() =
+        ListInheritedRestrictions(state, *slot.parent.partition, destination.source_path());
   }
   return result;
 }

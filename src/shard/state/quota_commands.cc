@@ -3,6 +3,7 @@
 #include "namespace/quota.h"
 #include "protocol/change_history.h"
 #include "shard/state/apply_command.h"
+#include "shard/state/quota_ceiling.h"
 
 // A migration may already have sent the state of a held partition. Only a change of limits must
 // wait for that; the destination repeats any other change.
@@ -86,12 +87,8 @@ CommandResult ApplyStampedLimits(ShardState& state, const pb::QuotaRequest& requ
 void ApplyPoll(Namespace& name_space, const pb::QuotaPoll& poll) {
   const auto update_partition = [&](Partition& partition) {
     if (!partition.quota) name_space.AddQuotaState(partition);
-    pb::QuotaRestriction restriction;
-    if (poll.restriction().is_unconfirmed()) {
-      restriction = GetRestriction(*partition.quota, poll.path());
-    }
-    restriction.MergeFrom(poll.restriction());
-    SetRestriction(*partition.quota, poll.path(), restriction);
+    const pb::QuotaRestriction stored = GetRestriction(*partition.quota, poll.path());
+    SetRestriction(*partition.quota, poll.path(), MergeRestrictions(stored, poll.restriction()));
   };
   if (poll.partitions().empty()) name_space.partitions().VisitBelow(poll.path(), update_partition);
   for (const pb::Route& route : poll.partitions()) {
@@ -139,6 +136,7 @@ CommandResult ApplyQuotaCommand(ShardState& state, const pb::QuotaCommand& comma
   if (command.request().has_stamp()) return ApplyStampedLimits(state, command.request());
   if (command.has_request()) return ApplyLimits(state, command.request());
   if (command.has_poll()) ApplyPoll(state.name_space, command.poll());
+  if (command.has_ceiling_change()) ApplyCeilingChange(state, command.ceiling_change());
   const PartitionTable& partitions = state.name_space.partitions();
   for (const pb::UsageCorrection& correction : command.corrections()) {
     ApplyCorrection(partitions, correction);

@@ -8,6 +8,7 @@
 #include "namespace/quota.h"
 #include "namespace/trash.h"
 #include "shard/state/apply_command.h"
+#include "shard/state/quota_ceiling.h"
 
 // The commit and abort of each kind of intent.
 namespace ridgeway {
@@ -53,6 +54,10 @@ void CommitDestination(ShardState& state, const pb::DestinationIntent& destinati
     }
   }
   name_space.ObserveVersion(destination.version_clock());
+  if (destination.has_moved_ceiling()) {
+    MoveCeilings(state, *slot.parent.partition, destination.source_path(),
+                 Usage::FromProto(destination.moved_ceiling()));
+  }
   if (destination.records_nesting()) {
     RecordNesting(name_space, *slot.parent.partition, slot.path,
                   GetMovedEntry(destination.entries()).nesting_bytes);
@@ -107,6 +112,8 @@ void CommitIntent(ShardState& state, const pb::Intent& intent) {
     return DestroyPartitions(name_space, intent.subtree().prefix(), queues_garbage);
   if (intent.subtree().action() == pb::SubtreeIntent::RENAME) {
     RenamePartitions(name_space, intent.subtree().prefix(), intent.subtree().new_prefix());
+    InheritRestrictions(name_space, intent.subtree().new_prefix(),
+                        intent.subtree().inherited_restrictions());
   }
 }
 

@@ -14,6 +14,7 @@ DirectoryStream::DirectoryStream(const ShardContext& context, DirectoryKey child
 
 void DirectoryStream::MeasureDirectory(DoneCallback done) {
   ReadCarriedChunk(reader_, [this](const EntryKey&, const StoredEntry& entry) {
+    usage_ += Usage::FromEntry(entry.attributes);
     if (entry.attributes.is_directory()) {
       directory_indexes_.emplace(entry.children_key, directory_indexes_.size());
     }

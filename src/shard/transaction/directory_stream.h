@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "namespace/subtree_reader.h"
+#include "protocol/quota_messages.h"
 #include "shard/coordination/chunk_sender.h"
 
 namespace ridgeway {
@@ -19,9 +20,11 @@ class DirectoryStream {
   // `children_key` is the directory's. It has no boundary below it.
   DirectoryStream(const ShardContext& context, DirectoryKey children_key);
 
-  // Computes size(), in short steps. Fails if the directory exceeds kMaxStreamChunkCount.
+  // Computes size() and usage(), in short steps. Fails if the directory exceeds
+  // kMaxStreamChunkCount.
   void MeasureDirectory(DoneCallback done);
   const pb::StreamSize& size() const { return size_; }
+  const Usage& usage() const { return usage_; }  // Without the directory itself.
 
   // `vote` is the reply of `destination` to a prepare with size().
   void Send(ShardId destination, const pb::ShardReply& vote, Duration timeout, DoneCallback done);
@@ -34,6 +37,7 @@ class DirectoryStream {
   const DirectoryKey children_key_;
   SubtreeReader reader_;
   pb::StreamSize size_;
+  Usage usage_;
   absl::flat_hash_map<DirectoryKey, uint32_t> directory_indexes_;
   DirectoryKey first_new_key_ = 0;
   std::unique_ptr<ChunkSender> sender_;

@@ -110,6 +110,10 @@ void NamespacePreparation::MeasureStream(DirectoryKey children_key) {
   stream_->MeasureDirectory([this](bool is_within_limit) {
     if (!is_within_limit) return DelegateSource(DelegationRequirement::kRequired);
     *destination_.mutable_stream() = stream_->size();
+    if (destination_.has_moved_ceiling()) {
+      (Usage::FromProto(destination_.moved_ceiling()) + stream_->usage())
+          .CopyTo(*destination_.mutable_moved_ceiling());
+    }
     PrepareDestination();
   });
 }
@@ -172,6 +176,7 @@ void NamespacePreparation::OnDestinationReply(ShardId shard, const pb::ShardRepl
     StartSubtree(MakeSubtreeIntent(pb::SubtreeIntent::DESTROY_IF_EMPTY, destination_.path()),
                  reply.boundary_hints());
   }
+  *source_subtree_.mutable_inherited_restrictions() = reply.quota().inherited_restrictions();
   if (!destination_.hints().empty()) StartSubtree(source_subtree_, destination_.hints());
   if (destination_.has_stream()) {
     ++open_step_count_;
@@ -297,6 +302,12 @@ void NamespacePreparation::FinishStep() {
   if (--open_step_count_ > 0) return;
   pb::Decide decide;
   decide.set_entry(replaced_entry_);
+  if (destination_.has_moved_ceiling()) {
+    pb::CeilingTransfer& transfer = *decide.mutable_ceiling_transfer();
+    transfer.set_source_path(destination_.source_path());
+    transfer.set_destination_path(destination_.path());
+    *transfer.mutable_usage() = destination_.moved_ceiling();
+  }
   Commit(std::move(decide));
 }
 

@@ -2,7 +2,6 @@
 // usage of every partition with its entries.
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "shard/quota/usage_reporter.h"
 #include "simulation/scenarios/scenario.h"
@@ -381,11 +380,8 @@ TEST_F(SilentQuotaOwnerTest, OutdatedUsageOfOtherShardsRefusesNothing) {
   EXPECT_EQ(CreateAfterGrowth(1), kOk);
 }
 
-// A known issue: a shard knows only its own usage.
 TEST_F(SilentQuotaOwnerTest, SumOfAllShardsStopsAtTheLimit) {
-  const ErrorCode create_code = CreateAfterGrowth(2);
-  ASSERT_TRUE(create_code == kOk || create_code == kUnavailable);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, kUnavailable), "create_code");
+  EXPECT_EQ(CreateAfterGrowth(2), kUnavailable);
 }
 
 TEST_F(QuotaTest, LatePollDoesNotReviveAClearedRestriction) {

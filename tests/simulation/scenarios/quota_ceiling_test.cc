@@ -1,0 +1,246 @@
+// A quota holds while the shard that stores it is silent.
+
+#include <fmt/format.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+using enum ErrorCode;
+
+constexpr ShardId kOwnerShard = 6;
+constexpr int kHeadroom = 60;
+constexpr int kAllowance = 15;  // Three quarters of the share of each of three shards.
+constexpr Duration kDetectionDelay = 4s;
+
+// /team is on kOwnerShard, /team/a on shard 2, and /team/b on shard 3.
+class QuotaCeilingTest : public testing::Test {
+ protected:
+  explicit QuotaCeilingTest(std::function<void(size_t, NodeOptions&)> configure_node = nullptr)
+      : test_(1, std::move(configure_node)) {
+    test_.MkdirOnShard("/team", kOwnerShard);
+    test_.MkdirOnShard("/team/a", 2);
+    test_.MkdirOnShard("/team/b", 3);
+    test_.Mkdir("/team/a/nested");
+  }
+  ~QuotaCeilingTest() override { test_.UnblockCalls(); }
+
+  void SetQuota(const std::string& path, const QuotaLimits& limits) {
+    const Future future = test_.StartOnLoop([=](AsyncClient& client, const auto& done) {
+      client.SetQuota(path, limits, [done](const Result<Quota>& quota) { done(quota.code()); });
+    });
+    ASSERT_EQ(test_.Wait(future), kOk);
+  }
+
+  // Leaves room for kHeadroom entries after `file_count` files in /team/a/nested.
+  void FillAndSetQuota(size_t file_count) {
+    test_.CreateFiles("/team/a/nested", file_count);
+    SetQuota("/team", {.entry_count = 3 + file_count + kHeadroom});
+  }
+
+  // Drops only the polls and queries, so that all shards still take part in other work.
+  void SilenceQuotas() {
+    test_.BlockRequests([](ShardId, const pb::ShardRequest& request) {
+      return request.has_quota_poll() || request.routed_quota().reads_restriction();
+    });
+  }
+
+  // Creates files in `directory`, slower than the shard reacts, until it refuses one or `max_count`
+  // are created. Returns their count.
+  int Grow(const std::string& directory, int max_count = 2 * kHeadroom, uint64_t size = 0) {
+    test_.simulator().RunFor(kDetectionDelay);
+    for (int count = 0; count < max_count; ++count) {
+      const std::string path = fmt::format("{}/new-{}", directory, next_file_index_++);
+      const ErrorCode code =
+          test_.Wait(test_.StartOnLoop([=](AsyncClient& client, const auto& done) {
+            client.Create(path, {.size = size}, [done](const auto& entry) { done(entry.code()); });
+          }));
+      if (code != kOk) {
+        EXPECT_EQ(code, kUnavailable);
+        return count;
+      }
+      test_.simulator().RunFor(400ms);
+    }
+    return max_count;
+  }
+
+  void Migrate(const std::string& path, ShardId shard) {
+    ASSERT_EQ(test_.Wait(test_.StartMigrate(path, shard)), kOk);
+  }
+
+  Scenario test_;
+  int next_file_index_ = 0;
+};
+
+TEST_F(QuotaCeilingTest, EachShardGrowsByItsAllowanceUntilTheOwnerAnswers) {
+  FillAndSetQuota(100);
+  SilenceQuotas();
+  EXPECT_EQ(Grow("/team/a"), kAllowance);
+  EXPECT_EQ(Grow("/team/b"), kAllowance);
+  test_.UnblockCalls();
+  EXPECT_EQ(Grow("/team/a", kHeadroom - 2 * kAllowance), kHeadroom - 2 * kAllowance);
+}
+
+TEST_F(QuotaCeilingTest, ByteLimitIsDividedToo) {
+  SetQuota("/team", {.size_bytes = kHeadroom * (uint64_t{1} << 58)});
+  SilenceQuotas();
+  EXPECT_EQ(Grow("/team/a", kHeadroom), kHeadroom);
+  EXPECT_EQ(Grow("/team/a", kHeadroom, /*size=*/uint64_t{1} << 58), kAllowance);
+}
+
+TEST_F(QuotaCeilingTest, LargestLimitsRefuseNothing) {
+  SetQuota("/team", {.entry_count = UINT64_MAX, .size_bytes = UINT64_MAX});
+  SilenceQuotas();
+  EXPECT_EQ(Grow("/team/a", 5, /*size=*/1'000'000), 5);
+}
+
+TEST_F(QuotaCeilingTest, AllowanceFollowsTheUsageOfAllShards) {
+  FillAndSetQuota(0);
+  test_.CreateFiles("/team/a", kHeadroom - 12);
+  test_.simulator().RunFor(1s);
+  SilenceQuotas();
+  for (const char* directory : {"/team/a", "/team/b"}) {
+    const int count = Grow(directory);
+    EXPECT_GE(count, 2) << directory;
+    EXPECT_LE(count, 4) << directory;
+  }
+}
+
+TEST_F(QuotaCeilingTest, DeleteEndsTheRefusal) {
+  FillAndSetQuota(0);
+  SilenceQuotas();
+  ASSERT_EQ(Grow("/team/a"), kAllowance);
+  ASSERT_EQ(test_.Wait(test_.StartDelete("/team/a/new-0")), kOk);
+  EXPECT_EQ(Grow("/team/a"), 1);
+}
+
+TEST_F(QuotaCeilingTest, FilesThatAreRenamedToAnotherShardStillCount) {
+  FillAndSetQuota(0);
+  SilenceQuotas();
+  ASSERT_EQ(Grow("/team/a"), kAllowance);
+  for (int index = 0; index < kAllowance; ++index) {
+    const Future rename =
+        test_.StartRename(fmt::format("/team/a/new-{}", index), fmt::format("/team/b/{}", index));
+    ASSERT_EQ(test_.Wait(rename), kOk);
+  }
+  EXPECT_EQ(Grow("/team/a"), 0);
+  EXPECT_EQ(Grow("/team/b"), kAllowance);
+}
+
+TEST_F(QuotaCeilingTest, NewLeaderGetsNoNewAllowance) {
+  FillAndSetQuota(0);
+  SilenceQuotas();
+  ASSERT_EQ(Grow("/team/a", 10), 10);
+  const size_t leader_index = test_.GetLeaderIndex(2);
+  test_.cluster().GetMachine(leader_index).Kill();
+  test_.cluster().StartNode(leader_index);
+  test_.simulator().RunFor(10s);  // Each new leader needs kDetectionDelay.
+  EXPECT_EQ(Grow("/team/a"), kAllowance - 10);
+}
+
+TEST_F(QuotaCeilingTest, HoldsIfTheOwnerFailsBeforeItsFirstPoll) {
+  test_.MkdirOnShard("/solo", kOwnerShard);
+  test_.Mkdir("/solo/a");
+  SetQuota("/solo", {.entry_count = kHeadroom});
+  test_.simulator().RunFor(1s);
+  SilenceQuotas();
+  Migrate("/solo/a", 4);
+  EXPECT_EQ(Grow("/solo/a"), 0);
+  test_.UnblockCalls();
+  EXPECT_EQ(Grow("/solo/a", 1), 1);
+}
+
+TEST_F(QuotaCeilingTest, PartitionThatARenameBringsInHasNoAllowance) {
+  test_.MkdirOnShard("/outside/placed", 4);
+  FillAndSetQuota(0);
+  SilenceQuotas();
+  ASSERT_EQ(test_.Wait(test_.StartRename("/outside", "/team/a/inside")), kOk);
+  EXPECT_EQ(Grow("/team/a/inside/placed"), 0);
+  ASSERT_EQ(test_.Wait(test_.StartRename("/team/a/inside", "/outside")), kOk);
+  EXPECT_EQ(Grow("/outside/placed", 1), 1);
+}
+
+TEST_F(QuotaCeilingTest, WritesFarBelowTheLimitLogNoCeiling) {
+  SetQuota("/team", {.entry_count = 1'000'000, .size_bytes = 1'000'000});
+  const auto get_restriction = [this] {
+    const Partition* partition =
+        test_.FindLeaderState(2)->name_space.partitions().FindByKey({"/team/a", 0});
+    return partition->quota.value_or(pb::QuotaState()).restrictions(0);
+  };
+  const pb::QuotaRestriction expected = get_restriction();
+  ASSERT_TRUE(expected.has_ceiling());
+  ASSERT_EQ(Grow("/team/a", 20, /*size=*/1), 20);
+  EXPECT_EQ(get_restriction().SerializeAsString(), expected.SerializeAsString());
+}
+
+// The parameter is the number of old files. Apply counts only a small directory.
+class QuotaCeilingSizeTest : public QuotaCeilingTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(QuotaCeilingSizeTest, MigrationsConserveTheAllowance) {
+  FillAndSetQuota(GetParam());
+  SilenceQuotas();
+  int count = Grow("/team/a/nested", 5);
+  Migrate("/team/a/nested", 4);
+  count += Grow("/team/a/nested", 2);
+  ASSERT_EQ(count, 7);
+  Migrate("/team/a/nested", 5);
+  count += Grow("/team/a/nested");
+  EXPECT_EQ(count + Grow("/team/a"), kAllowance);
+  Migrate("/team/a/nested", 3);
+  EXPECT_EQ(Grow("/team/a/nested"), kAllowance);
+  EXPECT_EQ(Grow("/team/b"), 0);
+}
+
+TEST_P(QuotaCeilingSizeTest, SplitAndMergeConserveTheAllowance) {
+  FillAndSetQuota(GetParam());
+  SilenceQuotas();
+  Migrate("/team/a/nested", 4);
+  test_.Merge("/team/a/nested");
+  ASSERT_EQ(Grow("/team/a", 5), 5);
+  test_.Split("/team/a/nested", 2);
+  test_.Merge("/team/a/nested");
+  const int count = Grow("/team/a");
+  EXPECT_EQ(count + Grow("/team/b"), 2 * kAllowance - 5);
+}
+
+TEST_P(QuotaCeilingSizeTest, RenameWithinTheQuotaAddsNoAllowance) {
+  FillAndSetQuota(GetParam());
+  SilenceQuotas();
+  ASSERT_EQ(test_.Wait(test_.StartRename("/team/a/nested", "/team/b/nested")), kOk);
+  const int count = Grow("/team/a");
+  EXPECT_EQ(count + Grow("/team/b"), 2 * kAllowance);
+}
+
+TEST_P(QuotaCeilingSizeTest, DirectoryFromOutsideCountsAsGrowth) {
+  test_.Mkdir("/outside");
+  test_.CreateFiles("/outside", GetParam());
+  FillAndSetQuota(0);
+  SilenceQuotas();
+  ASSERT_EQ(test_.Wait(test_.StartRename("/outside", "/team/a/inside")), kOk);
+  EXPECT_EQ(Grow("/team/a"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, QuotaCeilingSizeTest, testing::Values(40, 600));
+
+class QuotaCeilingGateTest : public QuotaCeilingTest {
+ protected:
+  QuotaCeilingGateTest()
+      : QuotaCeilingTest([](size_t, NodeOptions& options) {
+          options.feature_versions = {5, 5};
+        }) {}
+};
+
+TEST_F(QuotaCeilingGateTest, FeatureVersion5StoresNoNewField) {
+  SetQuota("/team", {.entry_count = 10});
+  SilenceQuotas();
+  Migrate("/team/b", 4);
+  EXPECT_EQ(Grow("/team/b"), 10);
+  const Partition* partition =
+      test_.FindLeaderState(4)->name_space.partitions().FindByKey({"/team/b", 0});
+  const pb::QuotaRestriction stored = partition->quota.value_or(pb::QuotaState()).restrictions(0);
+  EXPECT_FALSE(stored.has_ceiling() || stored.has_share() || stored.is_local());
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation
