@@ -121,6 +121,9 @@ class Reconciler {
       for (const pb::RecoveryFinding& finding : inventory.recovery().findings()) {
         report_.findings.emplace(static_cast<Finding>(finding.kind()), finding.path());
       }
+      for (const std::string& path : inventory.recovery().uncertain_paths()) {
+        report_.findings.emplace(Finding::kUncertainWrite, path);
+      }
     }
   }
 

@@ -54,12 +54,8 @@ Status ReformGroup(ClusterAccess& cluster, const AnsweringNodes& nodes,
                                      request.group(), fmt::join(request.lost_nodes(), ", "),
                                      request.node()));
   if (request.group() == kControllerGroup) {
-    cluster.ReportProgress(fmt::format(
-        "warning: the controller continues from the cluster map of node {}, and loses what only "
-        "the "
-        "lost nodes knew; repeat each revocation of credentials, retirement of ticket keys, drain "
-        "and change of the balancer since that node was last in contact with them",
-        request.map_holder()));
+    cluster.ReportProgress(fmt::format("warning: continuing from the cluster map of node {}: {}",
+                                       request.map_holder(), kControllerLossWarning));
   }
   RIDGEWAY_RETURN_IF_ERROR(RevokeLostNodes(cluster, nodes, request));
   ControlCall call{nodes.GetAddress(request.node())};
@@ -91,9 +87,10 @@ Status CheckNoDataIsFreed(const pb::ReformGroupRequest& request, const ProbesByN
   if (request.is_map_unconfirmed() ||
       probes.at(request.map_holder()).is_observation_unconfirmed()) {
     return MakeArgumentError(
-        "no remaining node was running until the controller was lost, so the replica of shard {} "
-        "on node {} may have been replaced, and a collector may have freed the data of its files; "
-        "pass --accept-freed-data, and verify that data unless all nodes stopped together",
+        "no remaining node has reached the controller within replace_after_seconds or the garbage "
+        "delay, so the replica of shard {} on node {} may have been replaced, and a collector may "
+        "have freed the data of its files; pass --accept-freed-data, and verify that data unless "
+        "that node was connected until the others were lost",
         request.group(), request.node());
   }
   return {};

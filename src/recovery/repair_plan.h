@@ -12,15 +12,16 @@
 // it return an empty plan. `online_ids` is the id set of the entries on all online shards.
 namespace ridgeway::recovery {
 
-// What the operator must know about a directory. Shards store the values.
+// What the operator must know about a path. Shards store the values.
 enum class Finding : uint8_t {
-  kEntriesLost,   // No copy of it, or of one of its fragments, has survived.
-  kIncomplete,    // Only a copy from an unfinished migration has survived.
-  kReattached,    // Its entry was lost, and possibly those of its ancestors.
-  kLostAndFound,  // Its path, or that of its entries, was lost, so it is a child of the root.
+  kEntriesLost,     // No copy of it, or of one of its fragments, has survived.
+  kIncomplete,      // Only a copy from an unfinished migration has survived.
+  kReattached,      // Its entry was lost, and possibly those of its ancestors.
+  kLostAndFound,    // Its path, or that of its entries, was lost, so it is a child of the root.
+  kUncertainWrite,  // See pb::UncertainWrites.
 };
 
-using Findings = std::set<std::pair<Finding, std::string>>;  // With the directory's path.
+using Findings = std::set<std::pair<Finding, std::string>>;  // Each with its path.
 
 struct RepairPlan {
   std::map<ShardId, std::vector<pb::Repair>> repairs;

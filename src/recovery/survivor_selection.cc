@@ -38,6 +38,23 @@ Status CheckMajorityIsLost(GroupId group, const NodeList& voters,
       group, answering_voters, fmt::join(voters, ", "));
 }
 
+// A collector can get a location that a replica still has only after the replica was replaced, and
+// after the garbage delay. Both periods may start when the node loses contact, so they do not add
+// up.
+bool IsMapConfirmed(const ProbesByNode& probes) {
+  std::optional<uint64_t> garbage_delay_s;
+  for (const auto& [node, probe] : probes) {
+    if (!probe.has_garbage_settings()) continue;
+    garbage_delay_s = std::min(garbage_delay_s.value_or(UINT64_MAX), probe.garbage_delay_s());
+  }
+  return std::ranges::any_of(probes, [&](const auto& item) {
+    const pb::ReplicaProbe& probe = item.second;
+    return probe.has_controller_silence_ms() &&
+           probe.controller_silence_ms() <
+               std::max(probe.replacement_delay_ms(), garbage_delay_s.value_or(0) * 1000);
+  });
+}
+
 }  // namespace
 
 Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode& probes,
@@ -84,8 +101,7 @@ Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode&
     request.set_first_overwritten_index(later_term->index());
   request.set_min_map_version(newest_map.map_version());
   request.set_map_holder(newest_map.node());
-  request.set_is_map_unconfirmed(std::ranges::none_of(
-      probes, [](const auto& item) { return item.second.had_controller_contact(); }));
+  request.set_is_map_unconfirmed(!IsMapConfirmed(probes));
   for (const NodeId member : members) {
     if (!probes.contains(member)) request.add_lost_nodes(member);
   }

@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "recovery/repair_plan.h"
 #include "shard/recovery/id_set.h"
+#include "shard/state/intent_table.h"
 
 namespace ridgeway::recovery {
 namespace {
@@ -85,6 +86,18 @@ bool HasNewestCopy(const PartitionGraph& graph, const IncomingIntent& intent,
   return !FindGaps(later_fragments, GetRange(imported)).empty();
 }
 
+void AddUncertainDestinations(const PartitionGraph& graph, ShardId shard,
+                              const pb::TransactionId& transaction, Findings& findings) {
+  for (const pb::ShardInventory& inventory : graph.inventories()) {
+    if (inventory.shard() != shard) continue;
+    for (const IncomingIntent& intent : inventory.incoming_intents()) {
+      if (intent.has_renamed_id() && IsSameTransaction(intent.transaction(), transaction)) {
+        findings.emplace(Finding::kUncertainWrite, intent.destination_path());
+      }
+    }
+  }
+}
+
 }  // namespace
 
 RepairPlan PlanCommitDelivery(const PartitionGraph& graph) {
@@ -97,6 +110,9 @@ RepairPlan PlanCommitDelivery(const PartitionGraph& graph) {
         pb::CommitIntents& commit = *plan.AddRepair(participant.shard()).mutable_commit_intents();
         *commit.mutable_transaction() = record.id();
         *commit.mutable_intent_ids() = participant.intent_ids();
+        if (!record.is_uncertain()) continue;
+        commit.set_keeps_locations(true);
+        AddUncertainDestinations(graph, participant.shard(), record.id(), plan.findings);
       }
     }
   }

@@ -1,8 +1,11 @@
 """The report of `admin recover-shard`."""
 
+import subprocess
+
 import ridgeway
 
 from disaster import Disaster, remove_nodes_and_start_others, wait_until_maps_are_stored
+from local_cluster import get_program_path
 
 
 def test_report_names_the_trash_of_a_shard_without_directories(create_cluster, tmp_path):
@@ -33,3 +36,19 @@ def test_report_covers_an_old_file_that_was_renamed_into_the_shard(create_cluste
                                   "--accept-data-loss")
     assert disaster.client.lookup_many(["/other/0", "/lost/renamed"]) == [None, None]
     assert "may be missing at both paths; compare with a backup" in result.stdout
+
+
+def test_report_outlasts_a_failed_output_and_a_migration(create_cluster):
+    disaster = Disaster(create_cluster(node_count=5))
+    cluster = disaster.cluster
+    disaster.lose_rename_of_collected_file()
+    recover = ["admin", "recover-shard", *map(str, disaster.get_groups_without_majority()),
+               "--accept-data-loss"]
+    with open("/dev/full", "wb") as output_file:
+        assert subprocess.run([get_program_path("ridgeway"), "--config", cluster.config_path,
+                               *recover], stdout=output_file).returncode == 1
+    (path,) = [path for path, _ in disaster.client.walk("/") if path.endswith("/freed")]
+    cluster.run("admin", "migrate", path.removesuffix("/freed"), "--to", disaster.other_shard)
+    report = cluster.run_json(*recover)
+    assert {"kind": "data_freed", "path": path} in report["findings"]
+    assert any("missing at both paths" in warning for warning in report["warnings"])

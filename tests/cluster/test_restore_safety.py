@@ -142,16 +142,15 @@ def test_restore_after_a_recovery_that_lost_queued_locations(create_cluster, tmp
     assert cluster.run_json("garbage", "status")["location_count"] == 1
 
 
-def test_backup_with_two_owners_needs_a_queue_that_is_off(create_cluster, tmp_path):
+def test_subtree_with_two_owners_needs_a_queue_that_is_off(create_cluster, tmp_path):
     cluster, client = create_source(create_cluster)
     client.create("/team/copy", locations=[(7, 3)])
     cluster.run("backup", tmp_path / "backup")
     client.remove_tree("/team", permanent=True)
+    refusal = cluster.run("restore", tmp_path / "backup", "--path", "/team", expected_status=1)
+    assert 'have the location 7:3: "/team/copy", "/team/data/3"' in refusal.stderr
+    assert not cluster.export_entries()
     target = create_cluster(node_count=1)
-    for destination, options in ((cluster, ["--path", "/team"]), (target, [])):
-        assert "have the location 7:3" in destination.run("restore", tmp_path / "backup", *options,
-                                                          expected_status=1).stderr
-        assert not destination.export_entries()
     target.run("garbage", "disable")
     assert target.run_json("restore", tmp_path / "backup")["file_count"] == 21
     assert not target.run_json("garbage", "status")["enabled"]
@@ -166,30 +165,19 @@ def test_whole_restore_notices_a_trashed_copy(create_cluster, tmp_path, is_queue
     target = create_cluster(node_count=1)
     target.run("restore", tmp_path / "backup", "--path", "/team")
     target.run("rm", "-r", "/team")
-    assert "in the trash" in target.run("restore", tmp_path / "backup",
-                                        expected_status=int(is_queue_enabled)).stderr
+    refusal = target.run("restore", tmp_path / "backup", expected_status=int(is_queue_enabled))
+    if not is_queue_enabled:
+        refusal = target.run("garbage", "enable", expected_status=1)
+    assert "in the trash" in refusal.stderr
     assert not target.run_json("garbage", "status")["enabled"]
-
-
-@pytest.mark.parametrize("options", [[], ["--merge"]])
-def test_restore_warns_of_a_trashed_copy_with_another_path(create_cluster, tmp_path, options):
-    cluster = create_cluster(node_count=1)
-    client = ridgeway.Client(cluster.config_path, timeout=60)
-    create_files(client, "/data", [0])
-    cluster.run("backup", tmp_path / "backup")
-    client.rename("/data", "/renamed")
-    client.remove_tree("/renamed")
-    result = cluster.run("restore", tmp_path / "backup", "--path", "/data", *options)
-    assert "before you enable the garbage queue" in result.stderr
 
 
 def list_file_paths(client):
     return sorted(path for path, _ in client.walk("/", server=7))
 
 
-@pytest.mark.parametrize("options, parent", [
-    ([], "/team"), (["--path", "/team"], "/team"), (["--path", "/team", "--to", "/new"], "/new")])
-def test_merge_does_not_duplicate_a_renamed_directory(create_cluster, tmp_path, options, parent):
+@pytest.mark.parametrize("options", [[], ["--path", "/team"]])
+def test_merge_does_not_duplicate_a_renamed_directory(create_cluster, tmp_path, options):
     source, target = create_cluster(node_count=1), create_cluster(node_count=1)
     with ridgeway.Client(source.config_path, timeout=60) as client:
         create_files(client, "/team/data", [0, 1])
@@ -198,12 +186,12 @@ def test_merge_does_not_duplicate_a_renamed_directory(create_cluster, tmp_path, 
     restore = ["restore", tmp_path / "backup", "--merge", *options]
     target.run(*restore)
     client = ridgeway.Client(target.config_path, timeout=60)
-    client.rename(f"{parent}/data", "/renamed")
-    client.delete(f"{parent}/other/2")
+    client.rename("/team/data", "/renamed")
+    client.delete("/team/other/2")
     assert 'a file in "/renamed"' in target.run(*restore, expected_status=1).stderr
     assert list_file_paths(client) == ["/renamed/0", "/renamed/1"]
-    assert f"{parent}/data/1" in target.run(*restore, "--keep-going", expected_status=1).stderr
-    assert list_file_paths(client) == sorted(["/renamed/0", "/renamed/1", f"{parent}/other/2"])
+    assert "/team/data/1" in target.run(*restore, "--keep-going", expected_status=1).stderr
+    assert list_file_paths(client) == sorted(["/renamed/0", "/renamed/1", "/team/other/2"])
 
 
 def test_merge_resumes_a_copy_of_live_files(create_cluster, tmp_path):

@@ -8,7 +8,6 @@
 #include "base/errors.h"
 #include "base/path.h"
 #include "cli/backup/restored_locations.h"
-#include "cli/cut/cut_walker.h"
 #include "cli/output.h"
 
 namespace ridgeway {
@@ -53,32 +52,23 @@ Result<RestoredLocations> ReadOriginalOwners(const BackupReader& backup, const R
 Result<MovedLocations> FindMovedLocations(Session& session, RestoredLocations& locations,
                                           const RestoredLocations& original_owners,
                                           const TrashedTreeKeys& skipped_trees) {
-  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
-  RIDGEWAY_ASSIGN_OR_RETURN(trees, client->ListTrash());
-  std::set<std::string> skipped_ids;
-  for (const TrashedTree& tree : trees) {
-    if (skipped_trees.contains({tree.path, tree.removed_at_ns})) skipped_ids.insert(tree.id);
-  }
   MovedLocations moved;
-  const auto visit_entry = [&](std::string_view directory, std::string_view name,
-                               const Entry& entry) {
-    const std::string path = JoinPath(directory, name);
-    const std::optional<TrashPath> trashed = ParseTrashPath(path);
-    if (trashed && skipped_ids.contains(FormatTrashId(trashed->id))) return Status();
+  const auto visit_entry = [&](std::string_view path, const Entry& entry, bool is_skipped) {
+    if (is_skipped) return Status();
+    const std::string_view directory = GetParentPath(path);
     locations.ObservePath(path, entry);
     for (const Location& location : entry.locations) {
       if (!locations.HasOnlyOtherOwners(location, path) || original_owners.IsOwner(location, path))
         continue;
       const std::pair key(location.server, location.object);
-      if (trashed && moved.directory_indexes.contains(key)) continue;
+      if (IsTrashPath(path) && moved.directory_indexes.contains(key)) continue;
       if (moved.owner_directories.empty() || moved.owner_directories.back() != directory)
         moved.owner_directories.emplace_back(directory);
       moved.directory_indexes[key] = moved.owner_directories.size() - 1;
     }
     return Status();
   };
-  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
-  RIDGEWAY_RETURN_IF_ERROR(WalkCut(*cut, visit_entry));
+  RIDGEWAY_RETURN_IF_ERROR(WalkNamespace(session, skipped_trees, visit_entry));
   return moved;
 }
 

@@ -9,8 +9,10 @@
 #include "cli/backup/restored_locations.h"
 #include "cli/backup/trash_staging.h"
 #include "cli/garbage/restore_guard.h"
+#include "cli/garbage/shared_locations.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
+#include "protocol/frame.h"
 
 namespace ridgeway {
 namespace {
@@ -28,9 +30,9 @@ Result<RestoreScope> ParseScope(const RestoreRequest& request) {
                             HasDirectorySuffix(request.destination.value_or(*request.path))};
 }
 
-// Reads the whole file. `locations` may be null.
+// Reads the whole file.
 Result<EntryCounts> VerifyBackup(RestoreSource& source, const RestoreScope& scope,
-                                 RestoredLocations* locations) {
+                                 absl::FunctionRef<Status(const EntryRecord&)> visit_record) {
   ProgressBar progress("verify", source.size_bytes());
   const std::string& staging_path = scope.trash_staging_path;
   EntryCounts counts;
@@ -47,7 +49,7 @@ Result<EntryCounts> VerifyBackup(RestoreSource& source, const RestoreScope& scop
     }
     counts.AddEntry(record->type,
                     !staging_path.empty() && HasPathPrefix(record->path, staging_path));
-    if (locations != nullptr) locations->AddFile(*record);
+    RIDGEWAY_RETURN_IF_ERROR(visit_record(*record));
     progress.AddEntries(1);
     progress.SetCompletedBytes(source.consumed_bytes());
   }
@@ -58,6 +60,49 @@ Result<EntryCounts> VerifyBackup(RestoreSource& source, const RestoreScope& scop
                             trashed_path.empty()
                                 ? ""
                                 : ", but its trash has: pass --path " + QuoteText(trashed_path)));
+}
+
+struct VerifiedBackup {
+  std::unique_ptr<RestoreSource> source;  // At its end.
+  EntryCounts counts;
+  SharedLocations shared;
+};
+
+// Calls VerifyBackup with `visit_record`. With `compares_locations`, that pass also searches for
+// shared locations, and a second one for their paths.
+Result<VerifiedBackup> VerifyAndSearch(const BackupReader& backup, const RestoreScope& scope,
+                                       bool compares_locations,
+                                       absl::FunctionRef<Status(const EntryRecord&)> visit_record) {
+  VerifiedBackup verified;
+  const auto walk_owners = [&](OwnerVisitor visit_owner) -> Status {
+    const bool is_first_pass = verified.source == nullptr;
+    const auto visit = [&](const EntryRecord& record) {
+      if (is_first_pass) RIDGEWAY_RETURN_IF_ERROR(visit_record(record));
+      if (!compares_locations) return Status();
+      return visit_owner(GetParentPath(record.path), GetBaseName(record.path), record.locations);
+    };
+    RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
+    RIDGEWAY_ASSIGN_OR_RETURN(counts, VerifyBackup(*source, scope, visit));
+    verified = {std::move(source), counts};
+    return {};
+  };
+  RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocations(walk_owners));
+  verified.shared = std::move(shared);
+  return verified;
+}
+
+Result<EntryCounts> VerifyWithoutCluster(const BackupReader& backup, const RestoreScope& scope,
+                                         bool has_queue) {
+  const auto check_path = [](const EntryRecord& record) {
+    if (record.path.size() <= kMaxScanPathBytes) return Status();
+    return AddContext("only --keep-going restores the other entries",
+                      MakePathLengthError(record.path, kMaxScanPathBytes));
+  };
+  RIDGEWAY_ASSIGN_OR_RETURN(verified, VerifyAndSearch(backup, scope, has_queue, check_path));
+  const Status sharing = CheckNoLocationIsShared(
+      verified.shared, "a restore of the whole backup leaves the delivery suspended");
+  if (!sharing.ok()) PrintMessage("warning: " + sharing.message());
+  return verified.counts;
 }
 
 Status CheckDestinationIsEmpty(Client& client, const std::string& destination) {
@@ -87,31 +132,6 @@ Status IncludeTrash(Client& client, const pb::BackupMetadata& metadata, RestoreS
   for (const TrashedTree& tree : trees)
     scope.completed_trees.emplace(tree.path, tree.removed_at_ns);
   scope.trash_staging_path = GetTrashStagingPath(metadata);
-  return Status();
-}
-
-// Without the garbage queue, a location may have two owners, and the trash is not in the way.
-Status ReportTrashedCopy(Client& client, const RestoreScope& scope,
-                         const TrashedTreeKeys& trees_of_backup) {
-  RIDGEWAY_ASSIGN_OR_RETURN(trees, client.ListTrash());
-  std::erase_if(trees, [&](const TrashedTree& tree) {
-    return trees_of_backup.contains({tree.path, tree.removed_at_ns});
-  });
-  if (trees.empty()) return Status();
-  const std::string_view path = GetOriginalPath(scope.path);
-  const auto copy = std::ranges::find_if(trees, [&](const TrashedTree& tree) {
-    return HasPathPrefix(tree.path, path) || HasPathPrefix(path, tree.path);
-  });
-  if (copy == trees.end()) {
-    PrintMessage(
-        "warning: if the originals of restored files were renamed and then removed, the trash has "
-        "the same locations; purge them before you enable the garbage queue");
-    return Status();
-  }
-  PrintMessage(
-      fmt::format("warning: {} in the trash (id {}) may have the same locations as restored files; "
-                  "purge it before you enable the garbage queue",
-                  QuoteText(copy->path), copy->id));
   return Status();
 }
 
@@ -179,27 +199,35 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
   if (is_whole_backup && !is_same_cluster) {
     RIDGEWAY_RETURN_IF_ERROR(IncludeTrash(*client, metadata, scope));
   }
-  const RestoreGuard guard(session, metadata, is_same_cluster, request.accepts_freed_data);
+  RestoreGuard guard(session, metadata, is_same_cluster, request.accepts_freed_data);
   RIDGEWAY_RETURN_IF_ERROR(guard.CheckBackupIsRestorable());
-  RIDGEWAY_ASSIGN_OR_RETURN(may_deliver, guard.MayDeliver(/*restores_settings=*/is_whole_backup));
+  RIDGEWAY_RETURN_IF_ERROR(guard.ObserveQueues(/*restores_settings=*/is_whole_backup));
   RestoredLocations locations;
-  if (!may_deliver && request.merge) {
+  // --to asks for a copy, wherever the originals are now.
+  if (!guard.may_deliver() && request.merge && scope.destination == GetOriginalPath(scope.path)) {
     RIDGEWAY_RETURN_IF_ERROR(
         ExcludeDuplicates(session, backup, request.import.keep_going, scope, locations));
   }
 
-  RIDGEWAY_ASSIGN_OR_RETURN(verified_source, RestoreSource::Open(backup, scope));
-  RIDGEWAY_ASSIGN_OR_RETURN(
-      counts, VerifyBackup(*verified_source, scope, may_deliver ? &locations : nullptr));
+  const auto add_file = [&](const EntryRecord& record) {
+    if (guard.may_deliver()) locations.AddFile(record);
+    return Status();
+  };
+  RIDGEWAY_ASSIGN_OR_RETURN(verified,
+                            VerifyAndSearch(backup, scope, guard.may_deliver(), add_file));
   locations.Sort();
-  if (Status status = locations.CheckOwnersAreUnique(); may_deliver && !status.ok()) {
-    // If the backup's cluster ran its queue over both files, the restore adds no risk to that.
-    if (!request.accepts_freed_data || !metadata.garbage().settings().enabled()) return status;
-    PrintMessage("warning: " + status.message());
+  if (!is_whole_backup && !request.accepts_freed_data) {
+    RIDGEWAY_RETURN_IF_ERROR(
+        CheckNoLocationIsShared(verified.shared,
+                                "restore one of them with --path, or all after 'ridgeway garbage "
+                                "disable', once the queue is empty"));
   }
-  RIDGEWAY_RETURN_IF_ERROR(
-      may_deliver ? locations.ObserveNamespace(session)
-                  : ReportTrashedCopy(*client, scope, verified_source->skipped_trees()));
+  bool adds_owners = !verified.shared.empty();
+  if (guard.may_deliver()) {
+    RIDGEWAY_ASSIGN_OR_RETURN(
+        has_restored_owner, locations.ObserveNamespace(session, verified.source->skipped_trees()));
+    adds_owners |= has_restored_owner;
+  }
 
   std::atomic<bool> has_unknown_outcome = false;
   const auto restore_entries = [&]() -> Status {
@@ -208,20 +236,22 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
       RIDGEWAY_RETURN_IF_ERROR(RestoreClusterMetadata(session, metadata));
       RIDGEWAY_RETURN_IF_ERROR(guard.RestoreSettings());
     }
-    TrashStaging trash(scope.trash_staging_path, verified_source->GetStagedTrees(),
-                       verified_source->skipped_trees());
+    TrashStaging trash(scope.trash_staging_path, verified.source->GetStagedTrees(),
+                       verified.source->skipped_trees());
     return AddContext("the restore is incomplete",
                       CreateEntries(session, backup, scope, trash, locations, request.import,
                                     has_unknown_outcome));
   };
-  RIDGEWAY_RETURN_IF_ERROR(guard.CreateFiles(
-      scope.path, [&](const Location& location) { return locations.IsRestored(location); },
-      restore_entries, [&](const Location& location) { return locations.IsCreated(location); },
-      has_unknown_outcome));
+  RIDGEWAY_RETURN_IF_ERROR(guard.GuardSharedLocations(adds_owners, [&] {
+    return guard.CreateFiles(
+        scope.path, [&](const Location& location) { return locations.IsRestored(location); },
+        restore_entries, [&](const Location& location) { return locations.IsCreated(location); },
+        has_unknown_outcome);
+  }));
   if (is_whole_backup && !is_same_cluster) {
     RIDGEWAY_RETURN_IF_ERROR(CompleteRestore(session, metadata));
   }
-  return counts;
+  return verified.counts;
 }
 
 }  // namespace
@@ -242,8 +272,7 @@ Result<EntryCounts> RestoreBackup(Session& session, const BackupReader& backup,
   }
   if (!request.verify_only) return VerifyAndRestore(session, backup, metadata, request, scope);
   if (is_whole_backup) scope.trash_staging_path = GetTrashStagingPath(metadata);
-  RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
-  return VerifyBackup(*source, scope, nullptr);
+  return VerifyWithoutCluster(backup, scope, metadata.garbage().settings().enabled());
 }
 
 }  // namespace ridgeway

@@ -4,23 +4,20 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/errors.h"
 #include "base/trash_path.h"
 #include "cli/cut/cut_walker.h"
+#include "cli/garbage/shared_locations.h"
 
 namespace ridgeway {
 namespace {
 
 Status MakeOwnerError(const Location& location, std::string_view path) {
-  const std::optional<TrashPath> trashed = ParseTrashPath(path);
-  const std::string owner =
-      trashed ? fmt::format("{} in the trash (see 'ridgeway trash restore {}')",
-                            QuoteText(trashed->original_path), FormatTrashId(trashed->id))
-              : QuoteText(path);
   return Status(ErrorCode::kExists,
                 fmt::format("the backup's location {}:{} belongs to {}; with a second owner, the "
                             "garbage queue would free it while a file still has it",
-                            location.server, location.object, owner));
+                            location.server, location.object, DescribeOwner(path)));
 }
 
 uint64_t HashPath(std::string_view path) { return std::hash<std::string_view>()(path); }
@@ -35,6 +32,23 @@ uint64_t HashAttributes(uint64_t size, std::optional<int64_t> mtime_ns,
 
 }  // namespace
 
+Status WalkNamespace(
+    Session& session, const TrashedTreeKeys& trashed_trees,
+    absl::FunctionRef<Status(std::string_view path, const Entry&, bool is_in_tree)> visit) {
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  RIDGEWAY_ASSIGN_OR_RETURN(trees, client->ListTrash());
+  std::set<std::string> tree_ids;
+  for (const TrashedTree& tree : trees) {
+    if (trashed_trees.contains({tree.path, tree.removed_at_ns})) tree_ids.insert(tree.id);
+  }
+  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
+  return WalkCut(*cut, [&](std::string_view directory, std::string_view name, const Entry& entry) {
+    const std::string path = JoinPath(directory, name);
+    const std::optional<TrashPath> trashed = ParseTrashPath(path);
+    return visit(path, entry, trashed && tree_ids.contains(FormatTrashId(trashed->id)));
+  });
+}
+
 void RestoredLocations::AddFile(const EntryRecord& record) {
   if (record.locations.empty()) return;
   path_hashes_.push_back(HashPath(record.path));
@@ -47,21 +61,6 @@ void RestoredLocations::Sort() {
   std::ranges::sort(owners_);
   std::ranges::sort(path_hashes_);
   is_created_ = std::vector<std::atomic<bool>>(path_hashes_.size());
-}
-
-Status RestoredLocations::CheckOwnersAreUnique() const {
-  const auto owner = std::ranges::adjacent_find(owners_, [](const Owner& left, const Owner& right) {
-    return left.object == right.object && left.server == right.server &&
-           left.path_hash != right.path_hash;
-  });
-  if (owner == owners_.end()) return Status();
-  return Status(
-      ErrorCode::kExists,
-      fmt::format(
-          "two files of the backup or its trash have the location {}:{}, so the garbage queue "
-          "would free it while a file still has it; restore one of them with --path, or "
-          "both after 'ridgeway garbage disable', once the queue is empty",
-          owner->server, owner->object));
 }
 
 size_t RestoredLocations::FindFileIndex(uint64_t path_hash) const {
@@ -91,11 +90,17 @@ bool RestoredLocations::HasOwner(const Location& location,
   return false;
 }
 
-Status RestoredLocations::ObserveNamespace(Session& session) {
-  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
-  return WalkCut(*cut, [&](std::string_view directory, std::string_view name, const Entry& entry) {
-    return ObserveEntry(JoinPath(directory, name), entry);
-  });
+Result<bool> RestoredLocations::ObserveNamespace(Session& session,
+                                                 const TrashedTreeKeys& restored_trees) {
+  bool has_restored_owner = false;
+  const auto observe_entry = [&](std::string_view path, const Entry& entry, bool is_restored) {
+    Status status = ObserveEntry(path, entry);
+    if (status.ok() || !is_restored) return status;
+    has_restored_owner = true;
+    return Status();
+  };
+  RIDGEWAY_RETURN_IF_ERROR(WalkNamespace(session, restored_trees, observe_entry));
+  return has_restored_owner;
 }
 
 void RestoredLocations::ObservePath(std::string_view path, const Entry& entry) {
@@ -108,11 +113,8 @@ void RestoredLocations::ObservePath(std::string_view path, const Entry& entry) {
 
 Status RestoredLocations::ObserveEntry(std::string_view path, const Entry& entry) {
   ObservePath(path, entry);
-  const uint64_t path_hash = HashPath(path);
   for (const Location& location : entry.locations) {
-    if (HasOwner(location, [&](uint64_t owner_hash) { return owner_hash != path_hash; })) {
-      return MakeOwnerError(location, path);
-    }
+    if (HasOnlyOtherOwners(location, path)) return MakeOwnerError(location, path);
   }
   return Status();
 }

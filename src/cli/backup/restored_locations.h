@@ -8,10 +8,16 @@
 #include <deque>
 #include <vector>
 
+#include "cli/backup/restore_source.h"
 #include "cli/session.h"
 #include "cli/transfer/record_source.h"
 
 namespace ridgeway {
+
+// Visits each entry of a new cut with its path, and states whether it is in one of `trashed_trees`.
+Status WalkNamespace(
+    Session& session, const TrashedTreeKeys& trashed_trees,
+    absl::FunctionRef<Status(std::string_view path, const Entry&, bool is_in_tree)> visit);
 
 // The files with locations that a restore may create, at 9 bytes each and 24 for each location.
 class RestoredLocations {
@@ -23,17 +29,15 @@ class RestoredLocations {
   // Call it after the last AddFile, and before the methods below.
   void Sort();
 
-  // Fails with exists if two of the files share a location.
-  Status CheckOwnersAreUnique() const;
-
-  // Calls ObserveEntry for each entry of a cut of the whole namespace.
-  Status ObserveNamespace(Session& session);
+  // Calls ObserveEntry for each entry of the cluster. Returns true, instead of failing, if another
+  // owner is in one of `restored_trees`, since the backup then has both files.
+  Result<bool> ObserveNamespace(Session& session, const TrashedTreeKeys& restored_trees);
 
   // Notes that `path` exists.
   void ObservePath(std::string_view path, const Entry& entry);
 
-  // Calls ObservePath. Fails with exists if `entry` has a location that the restore gives to
-  // another path.
+  // Calls ObservePath. Fails with exists if `entry` has a location that the restore gives only to
+  // other paths.
   Status ObserveEntry(std::string_view path, const Entry& entry);
 
   // Returns true if the file at `path` has `location`.

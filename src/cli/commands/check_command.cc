@@ -2,13 +2,13 @@
 
 #include <fmt/ranges.h>
 
-#include <thread>
-
 #include "base/check.h"
 #include "cli/commands/commands.h"
 #include "cli/cut/audit_report.h"
 #include "cli/cut/cluster_cut.h"
 #include "cli/cut/cut_retry.h"
+#include "cli/environment.h"
+#include "cli/garbage/live_locations.h"
 #include "cli/json_string.h"
 
 namespace ridgeway {
@@ -17,10 +17,15 @@ namespace {
 // Longer than a participant takes to query the coordinator of an old intent and abort it.
 constexpr Duration kIntentResolutionDelay = 3s;
 
+struct CheckArguments {
+  bool skips_locations = false;
+};
+
 struct CheckResult {
   AuditReport report;
   size_t shard_count = 0;
   std::vector<ClusterCut::Replica> unchecked_replicas;
+  SharedLocations shared;  // They are the clients' mistakes, and no damage of the cluster.
 };
 
 Result<CheckResult> TryAuditNewCut(Session& session) {
@@ -66,6 +71,14 @@ Result<CheckResult> AuditNewCut(Session& session) {
   return result;
 }
 
+std::string FormatSharedLocation(const SharedLocation& shared) {
+  std::vector<std::string> paths;
+  std::ranges::transform(shared.paths, std::back_inserter(paths), FormatJsonString);
+  return fmt::format(R"({{"location": "{}:{}", "owner_count": {}, "paths": [{}]}})",
+                     shared.location.server, shared.location.object, shared.owner_count,
+                     fmt::join(paths, ", "));
+}
+
 std::string FormatJson(const CheckResult& result) {
   const AuditReport& report = result.report;
   std::vector<std::string> problems;
@@ -76,11 +89,15 @@ std::string FormatJson(const CheckResult& result) {
         return fmt::format(R"({{"shard": {}, "node": {}, "reason": {}}})", replica.shard,
                            replica.node, FormatJsonString(replica.failure.message()));
       });
+  std::vector<std::string> shared;
+  std::ranges::transform(result.shared.listed, std::back_inserter(shared), FormatSharedLocation);
   return fmt::format(
       R"({{"ok": {}, "shard_count": {}, "replica_count": {}, "partition_count": {}, )"
-      R"("entry_count": {}, "problems": [{}], "unchecked_replicas": [{}]}})",
+      R"("entry_count": {}, "problems": [{}], "unchecked_replicas": [{}], )"
+      R"("shared_location_count": {}, "shared_locations": [{}]}})",
       problems.empty(), result.shard_count, report.replica_count, report.partition_count,
-      report.entry_count, fmt::join(problems, ", "), fmt::join(unchecked, ", "));
+      report.entry_count, fmt::join(problems, ", "), fmt::join(unchecked, ", "),
+      result.shared.count, fmt::join(shared, ", "));
 }
 
 std::string FormatText(const CheckResult& result) {
@@ -91,24 +108,38 @@ std::string FormatText(const CheckResult& result) {
                         replica.failure.message());
   }
   for (const std::string& problem : report.problems) text += fmt::format("problem: {}\n", problem);
+  for (const std::string& line : DescribeSharedLocations(result.shared)) {
+    text += fmt::format("shared_location: {}\n", line);
+  }
+  const std::string_view verdict =
+      !report.problems.empty() ? "FAILED"
+      : result.shared.empty()
+          ? "ok"
+          : "intact, but deleting a file with a shared location frees the data of another";
   return text +
          fmt::format("checked {} entries in {} partitions, on {} replicas of {} shards: {}\n",
                      report.entry_count, report.partition_count, report.replica_count,
-                     result.shard_count, report.problems.empty() ? "ok" : "FAILED");
+                     result.shard_count, verdict);
 }
 
-Status RunCheck(Session& session) {
-  RIDGEWAY_ASSIGN_OR_RETURN(output, CheckCluster(session));
+Result<SharedLocations> FindSharedLocationsIfQueueIsOn(Session& session) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  if (!GetNewestSettings(queues).enabled()) return SharedLocations();
+  return FindSharedLocationsInCluster(session);
+}
+
+Status RunCheck(Session& session, const CheckArguments& arguments) {
+  RIDGEWAY_ASSIGN_OR_RETURN(output, CheckCluster(session, arguments.skips_locations));
   RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(output.json_text, output.text));
   return output.status;
 }
 
 }  // namespace
 
-Result<CheckOutput> CheckCluster(Session& session) {
+Result<CheckOutput> CheckCluster(Session& session, bool skips_locations) {
   RIDGEWAY_ASSIGN_OR_RETURN(result, AuditNewCut(session));
   if (result.report.problems.empty() && !result.report.orphaned_intents.empty()) {
-    std::this_thread::sleep_for(kIntentResolutionDelay);
+    GetEnvironment().Sleep(kIntentResolutionDelay);
     RIDGEWAY_ASSIGN_OR_RETURN(later_result, AuditNewCut(session));
     ReportLeakedIntents(result.report, later_result.report);
     result = std::move(later_result);
@@ -117,6 +148,11 @@ Result<CheckOutput> CheckCluster(Session& session) {
   for (const NodeId node : status.controller().diverged_replicas()) {
     result.report.problems.push_back(
         fmt::format("the controller's replica on node {} has diverged from the leader's", node));
+  }
+  // A damaged tree cannot be walked.
+  if (!skips_locations && result.report.problems.empty()) {
+    RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocationsIfQueueIsOn(session));
+    result.shared = std::move(shared);
   }
   const size_t problem_count = result.report.problems.size();
   return CheckOutput{FormatJson(result), FormatText(result),
@@ -127,7 +163,12 @@ Result<CheckOutput> CheckCluster(Session& session) {
 }
 
 void AddCheckCommand(Command& admin) {
-  admin.AddCommand("check", "Compare the replicas and verify the namespace's structure", RunCheck);
+  const auto arguments = std::make_shared<CheckArguments>();
+  admin
+      .AddCommand("check", "Compare the replicas and verify the namespace's structure", arguments,
+                  RunCheck)
+      .AddFlag("--skip-locations", arguments->skips_locations,
+               "With the garbage queue on, do not search for files that share a location");
 }
 
 }  // namespace ridgeway

@@ -12,7 +12,8 @@ struct CheckOutput {
   Status status;  // corruption if the check found a problem.
 };
 
-// Runs `admin check`, and prints nothing.
-Result<CheckOutput> CheckCluster(Session& session);
+// Runs `admin check`, and prints nothing. Unless `skips_locations`, it searches for shared
+// locations while the garbage queue is on.
+Result<CheckOutput> CheckCluster(Session& session, bool skips_locations);
 
 }  // namespace ridgeway

@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "cli/commands/commands.h"
 #include "cli/garbage/garbage_control.h"
+#include "cli/garbage/queue_start.h"
 #include "cli/garbage/restore_guard.h"
 #include "cli/output.h"
 #include "protocol/garbage_messages.h"
@@ -13,6 +14,7 @@ namespace {
 
 struct GarbageArguments {
   std::optional<uint64_t> delay_s;
+  bool skips_check = false;
   std::string reason;
 };
 
@@ -72,7 +74,7 @@ Status RunStatus(Session& session, const GarbageArguments& /*arguments*/) {
 }
 
 Status RunEnable(Session& session, const GarbageArguments& arguments) {
-  RIDGEWAY_RETURN_IF_ERROR(ConfigureGarbageQueues(session, /*enabled=*/true, arguments.delay_s));
+  RIDGEWAY_RETURN_IF_ERROR(EnableGarbageQueues(session, arguments.delay_s, arguments.skips_check));
   return RunStatus(session, arguments);
 }
 
@@ -105,12 +107,14 @@ void AddGarbageCommands(Command& root) {
   garbage.AddCommand("enable", "Queue each released location for a collector", arguments, RunEnable)
       .AddInteger<uint64_t>("--delay", arguments->delay_s,
                             "Seconds for which a location is held back; default: as before, or 0",
-                            Presence::kOptional, {0, kMaxGarbageDelaySeconds});
+                            Presence::kOptional, {0, kMaxGarbageDelaySeconds})
+      .AddFlag("--skip-check", arguments->skips_check,
+               "Do not read the namespace to verify that no files share a location");
   garbage.AddCommand("disable", "Queue no further locations; the queued ones stay", arguments,
                      RunDisable);
   garbage.AddCommand("status", "Print the settings and the backlog", arguments, RunStatus);
   garbage
-      .AddCommand("resume", "End a suspension that an interrupted command left", arguments,
+      .AddCommand("resume", "End a suspension that a command left, if that is safe", arguments,
                   RunResume)
       .AddText("reason", arguments->reason, "As 'garbage status' prints it", Presence::kRequired);
 }

@@ -141,6 +141,12 @@ pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies) {
   return newest;
 }
 
+bool HasSuspension(const GarbageReplies& replies, std::string_view reason) {
+  return std::ranges::any_of(replies, [&](const pb::GarbageReply& reply) {
+    return std::ranges::count(reply.header().suspensions(), reason) > 0;
+  });
+}
+
 Status ConfigureGarbageQueues(Session& session, bool enabled, std::optional<uint64_t> delay_s) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
   pb::GarbageSettings settings = GetNewestSettings(queues);

@@ -28,7 +28,10 @@ Result<GarbageReplies> DescribeGarbageQueues(Session& session,
 
 pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies);
 
-// Without `delay_s`, the delay stays as it is.
+// Returns true if any shard has it.
+bool HasSuspension(const GarbageReplies& replies, std::string_view reason);
+
+// Without `delay_s`, the delay stays as it is. Checks nothing; see EnableGarbageQueues.
 Status ConfigureGarbageQueues(Session& session, bool enabled, std::optional<uint64_t> delay_s);
 
 // `settings` must have a higher version than the present ones.

@@ -4,32 +4,48 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "cli/cut/cut_retry.h"
 #include "cli/cut/cut_walker.h"
 #include "cli/garbage/garbage_control.h"
+#include "cli/output.h"
 
 namespace ridgeway {
 
-Result<uint64_t> CancelLocationsOfExistingFiles(Session& session) {
+// A cut that two walks shared could expire during the sort between them.
+Status WalkOwners(Session& session, OwnerVisitor visit) {
+  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
+  return WalkCut(*cut, [&](std::string_view directory, std::string_view name, const Entry& entry) {
+    return visit(directory, name, entry.locations);
+  });
+}
+
+Result<SharedLocations> FindSharedLocationsInCluster(Session& session) {
+  const auto walk_owners = [&](OwnerVisitor visit) { return WalkOwners(session, visit); };
+  Result<SharedLocations> shared = SharedLocations();
+  RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(
+      session, [&] { return (shared = FindSharedLocations(walk_owners)).status(); }));
+  return shared;
+}
+
+Status CancelLocationsOfExistingFiles(Session& session) {
   RIDGEWAY_ASSIGN_OR_RETURN(ends, WaitForQueueEnds(session));
   return CancelLocationsOfExistingFiles(session, ends);
 }
 
 // A file that is deleted after the cut queues its locations again, beyond `ends`.
-Result<uint64_t> CancelLocationsOfExistingFiles(Session& session, const QueueEnds& ends) {
+Status CancelLocationsOfExistingFiles(Session& session, const QueueEnds& ends) {
   absl::flat_hash_set<std::pair<uint64_t, uint32_t>> unowned_locations;
   RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(session, ends, [&](const Location& location) {
     unowned_locations.emplace(location.object, location.server);
   }));
-  if (unowned_locations.empty()) return uint64_t{0};
-  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
-  RIDGEWAY_RETURN_IF_ERROR(
-      WalkCut(*cut, [&](std::string_view, std::string_view, const Entry& entry) {
-        for (const Location& location : entry.locations) {
+  if (unowned_locations.empty()) return {};
+  RIDGEWAY_RETURN_IF_ERROR(WalkOwners(
+      session, [&](std::string_view, std::string_view, std::span<const Location> locations) {
+        for (const Location& location : locations) {
           unowned_locations.erase({location.object, location.server});
         }
         return Status();
       }));
-  cut.reset();
   RIDGEWAY_ASSIGN_OR_RETURN(later_ends, WaitForQueueEnds(session));
   const auto mark_superseded = [&](const Location& location) {
     unowned_locations.erase({location.object, location.server});
@@ -39,7 +55,12 @@ Result<uint64_t> CancelLocationsOfExistingFiles(Session& session, const QueueEnd
   const auto is_live = [&](const Location& location) {
     return !unowned_locations.contains({location.object, location.server});
   };
-  return CancelLiveLocations(session, is_live, ends);
+  RIDGEWAY_ASSIGN_OR_RETURN(cancelled_count, CancelLiveLocations(session, is_live, ends));
+  if (cancelled_count > 0) {
+    PrintMessage(fmt::format("removed {} locations of existing files from the garbage queue",
+                             cancelled_count));
+  }
+  return {};
 }
 
 }  // namespace ridgeway

@@ -4,16 +4,17 @@
 #include <string>
 
 #include "cli/garbage/garbage_control.h"
+#include "cli/garbage/shared_locations.h"
 #include "recovery/freed_files.h"
 
 namespace ridgeway {
 
 // The files that a recovery has brought back, and that no longer own their data.
 struct LocationConflicts {
-  std::set<std::string> freed_paths;           // A collector has, or may have, received a location.
-  std::set<std::string> shared_paths;          // All files, on any shard, that share a location.
-  std::set<std::string> allowed_shared_paths;  // Has them instead while the queue is off.
-  // The queue was ever on, and a recovered file has a location.
+  std::set<std::string> freed_paths;  // A collector has, or may have, received a location.
+  SharedLocations shared;             // On any shard.
+  bool is_queue_enabled = false;      // Otherwise files may share locations.
+  // The queue was ever on, and a file has a location.
   bool has_collectable_locations = false;
 };
 
@@ -31,8 +32,7 @@ class RecoveryGuard {
 
   // The remaining methods require that every shard serves. Unless the queue was never enabled, they
   // read the whole namespace.
-  Result<LocationConflicts> FindLocationConflicts(const std::set<ShardId>& recovered_shards,
-                                                  const recovery::FreedLocations& freed);
+  Result<LocationConflicts> FindLocationConflicts(const recovery::FreedLocations& freed);
 
   // Removes the locations of all files from all queues first.
   Status ResumeDelivery();

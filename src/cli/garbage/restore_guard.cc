@@ -1,13 +1,14 @@
 #include "cli/garbage/restore_guard.h"
 
 #include <algorithm>
-#include <random>
 
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/name_hash.h"
+#include "cli/environment.h"
 #include "cli/garbage/freed_data_check.h"
 #include "cli/garbage/live_locations.h"
+#include "cli/garbage/queue_start.h"
 #include "cli/interrupt.h"
 #include "cli/output.h"
 #include "cli/wait.h"
@@ -45,6 +46,13 @@ Status CheckSuspensionHasLasted(Session& session, const std::string& reason,
   return {};
 }
 
+void WarnIfStillSuspended(std::string_view reason, const Status& resumption) {
+  if (resumption.ok()) return;
+  PrintMessage(
+      fmt::format("warning: no garbage is delivered until 'ridgeway garbage resume {}': {}", reason,
+                  resumption.message()));
+}
+
 }  // namespace
 
 Status RestoreGuard::CheckBackupIsRestorable() const {
@@ -78,28 +86,80 @@ std::optional<pb::GarbageSettings> RestoreGuard::GetRestoredSettings(
   return settings;
 }
 
-Result<bool> RestoreGuard::MayDeliver(bool restores_settings) const {
+Status RestoreGuard::ObserveQueues(bool restores_settings) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
-  const std::optional<pb::GarbageSettings> settings =
-      GetRestoredSettings(GetNewestSettings(queues));
-  if (restores_settings && settings && settings->enabled()) return true;
+  final_settings_ = initial_settings_ = GetNewestSettings(queues);
+  if (restores_settings) {
+    final_settings_ = GetRestoredSettings(initial_settings_).value_or(initial_settings_);
+  }
   // A disabled queue still delivers its backlog.
-  return std::ranges::any_of(queues, [](const pb::GarbageReply& queue) {
+  const auto may_deliver = [](const pb::GarbageReply& queue) {
     return queue.header().settings().enabled() || queue.header().location_count() > 0 ||
            queue.has_unqueued_trees();
-  });
+  };
+  may_deliver_ = final_settings_.enabled() || HasSuspension(queues, kStartSuspension) ||
+                 std::ranges::any_of(queues, may_deliver);
+  return {};
+}
+
+Status RestoreGuard::CheckQueueHasStayedOff() const {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
+  const std::string settings = GetNewestSettings(queues).SerializeAsString();
+  if (!HasSuspension(queues, kStartSuspension) &&
+      (settings == initial_settings_.SerializeAsString() ||
+       settings == final_settings_.SerializeAsString())) {
+    return {};
+  }
+  return Status(ErrorCode::kVersionMismatch,
+                "'ridgeway garbage' has changed the settings during this restore, which relied on "
+                "a queue that is off; run it again with --merge");
+}
+
+Status RestoreGuard::RestoreWhileQueueIsOff(absl::FunctionRef<Status()> restore_entries) const {
+  RIDGEWAY_RETURN_IF_ERROR(CheckQueueHasStayedOff());
+  const Status status = restore_entries();
+  const Status change = CheckQueueHasStayedOff();
+  if (change.code() != ErrorCode::kVersionMismatch) return status.ok() ? change : status;
+  if (!status.ok()) PrintMessage(status.ToString());
+  RIDGEWAY_RETURN_IF_ERROR(
+      AddContext(change.message(), SuspendGarbageDelivery(session_, kSharingSuspension)));
+  WarnIfStillSuspended(kSharingSuspension, EndSharingSuspension(session_));
+  return AddContext("verify the data of the restored files", change);
+}
+
+Status RestoreGuard::GuardSharedLocations(bool adds_owners,
+                                          absl::FunctionRef<Status()> restore_entries) const {
+  if (!may_deliver_) return RestoreWhileQueueIsOff(restore_entries);
+  if (!adds_owners) {
+    if (initial_settings_.enabled() || !final_settings_.enabled()) return restore_entries();
+    RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocationsInCluster(session_));
+    if (shared.empty()) return restore_entries();
+  }
+  RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session_, kSharingSuspension));
+  Status status = restore_entries();
+  // After a failure, a create that got no reply could still add an owner.
+  WarnIfStillSuspended(kSharingSuspension,
+                       status.ok() ? EndSharingSuspension(session_)
+                                   : Status(ErrorCode::kExists, "files may share locations"));
+  return status;
 }
 
 Status RestoreGuard::RestoreSettings() const {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
   const pb::GarbageSettings old_settings = GetNewestSettings(queues);
   const pb::GarbageSettings settings = GetRestoredSettings(old_settings).value_or(old_settings);
-  if (settings.enabled() && !old_settings.enabled()) {
+  if (settings.version() == 0) return {};
+  const bool starts_queue =
+      settings.enabled() && (!old_settings.enabled() || HasSuspension(queues, kStartSuspension));
+  if (starts_queue) {
     PrintMessage(
         "enabling the garbage queue, as in the backup; start a collector for this cluster");
+    RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session_, kStartSuspension));
   }
   // An interrupted attempt may have configured only some shards.
-  return settings.version() == 0 ? Status() : ReplaceGarbageSettings(session_, settings);
+  RIDGEWAY_RETURN_IF_ERROR(ReplaceGarbageSettings(session_, settings));
+  if (starts_queue) WarnIfStillSuspended(kStartSuspension, EndStartSuspension(session_));
+  return {};
 }
 
 Result<QueueEnds> RestoreGuard::SuspendAndSearchQueues(std::string_view reason_prefix,
@@ -132,7 +192,8 @@ Status RestoreGuard::CreateFiles(std::string_view scope_name, LocationPredicate 
   const std::string reason_prefix =
       fmt::format("{}{:08x}-", kReasonPrefix, HashName(metadata_.cluster_id(), scope_name));
   // Concurrent restores each need a suspension.
-  const std::string reason = fmt::format("{}{:08x}", reason_prefix, std::random_device()());
+  const std::string reason = fmt::format("{}{:08x}", reason_prefix,
+                                         static_cast<uint32_t>(GetEnvironment().GenerateRandom()));
   const auto resume_delivery = [&] {
     const Status status = ResumeGarbageDelivery(session_, reason);
     if (!status.ok()) PrintMessage("warning: " + status.message());
@@ -170,12 +231,12 @@ Status ResumeAfterInterruption(Session& session, std::string_view reason) {
         "'ridgeway admin recover-shard' again, which ends the suspension {}",
         reason);
   }
+  if (reason == kStartSuspension) return EndStartSuspension(session);
+  if (reason == kSharingSuspension) return EndSharingSuspension(session);
   if (reason.starts_with(kReasonPrefix)) {
     RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-    RIDGEWAY_ASSIGN_OR_RETURN(cancelled_count, CancelLocationsOfExistingFiles(
-                                                   session, GetEndsAtSuspension(queues, reason)));
-    PrintMessage(fmt::format("removed {} locations of restored files from the garbage queue",
-                             cancelled_count));
+    RIDGEWAY_RETURN_IF_ERROR(
+        CancelLocationsOfExistingFiles(session, GetEndsAtSuspension(queues, reason)));
   }
   return ResumeGarbageDelivery(session, reason);
 }

@@ -24,8 +24,16 @@ class RestoreGuard {
   // See CheckNoDataWasFreed.
   Status CheckBackupIsRestorable() const;
 
-  // Returns true if the queues may deliver a location, now or after RestoreSettings.
-  Result<bool> MayDeliver(bool restores_settings) const;
+  // Call it before the methods below. `restores_settings` announces a call of RestoreSettings.
+  Status ObserveQueues(bool restores_settings);
+
+  // True if the queues may deliver a location, now or after RestoreSettings.
+  bool may_deliver() const { return may_deliver_; }
+
+  // Runs `restore_entries`, so that no location with two owners is delivered. `adds_owners` states
+  // that it creates such files, which matters only with may_deliver. If any remain, their paths are
+  // printed, and the delivery stays suspended. Without may_deliver, fails if the settings change.
+  Status GuardSharedLocations(bool adds_owners, absl::FunctionRef<Status()> restore_entries) const;
 
   // Gives a cluster whose queue no administrator has configured the settings of the backup.
   Status RestoreSettings() const;
@@ -43,6 +51,10 @@ class RestoreGuard {
   // Returns nothing if a restore keeps `settings`.
   std::optional<pb::GarbageSettings> GetRestoredSettings(pb::GarbageSettings settings) const;
 
+  // Fails if a restore that compares no locations may have overlapped the start of the queue.
+  Status CheckQueueHasStayedOff() const;
+  Status RestoreWhileQueueIsOff(absl::FunctionRef<Status()> restore_entries) const;
+
   // Returns the ends of the queues if they have a restored location, and otherwise no ends.
   Result<QueueEnds> SuspendAndSearchQueues(std::string_view reason_prefix,
                                            const std::string& reason,
@@ -52,10 +64,13 @@ class RestoreGuard {
   const pb::BackupMetadata& metadata_;
   const bool is_same_cluster_;
   const bool accepts_freed_data_;
+  pb::GarbageSettings initial_settings_;
+  pb::GarbageSettings final_settings_;  // Unless another command changes them.
+  bool may_deliver_ = false;
 };
 
-// Ends a suspension that an interrupted command has left. After a restore, the queues may still
-// have the locations of the files that it created, so this removes them first.
+// Ends a suspension that a command has left, once that is safe. After a restore, the queues may
+// still have the locations of the files that it created, so this removes them first.
 Status ResumeAfterInterruption(Session& session, std::string_view reason);
 
 }  // namespace ridgeway

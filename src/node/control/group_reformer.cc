@@ -9,6 +9,7 @@
 #include "protocol/shard.pb.h"
 #include "raft/core/membership.h"
 #include "raft/incarnation.h"
+#include "shard/recovery/uncertain_writes.h"
 #include "shard/state/command_entry.h"
 #include "shard/state/shard_state.h"
 
@@ -18,7 +19,10 @@ namespace {
 pb::ReplicaProbe::Replica DescribeReplica(const raft::GroupStatus& status, bool is_leader) {
   pb::ReplicaProbe::Replica replica;
   replica.set_has_state(status.has_state && status.last_index > 0);
-  replica.set_is_loading(status.is_loading);
+  // The writes of a replay that is still running would count as uncertain.
+  replica.set_is_loading(status.is_loading ||
+                         (status.leader == kNoNode && status.has_state && !status.is_suspended &&
+                          status.applied_index < status.commit_index));
   replica.set_is_leader(is_leader);
   replica.set_term(status.term);
   replica.set_last_term(status.last_term);
@@ -27,6 +31,16 @@ pb::ReplicaProbe::Replica DescribeReplica(const raft::GroupStatus& status, bool 
   for (const NodeId node : raft::ListMembers(status.latest_membership)) replica.add_members(node);
   SetVoterReplacement(status.latest_membership, replica);
   return replica;
+}
+
+void AddGarbageSettings(const ShardState& state, pb::ReplicaProbe& probe) {
+  const pb::GarbageSettings& settings =
+      state.name_space.store().garbage_queue().header().settings();
+  if (settings.version() == 0) return;
+  if (!probe.has_garbage_settings() || settings.delay_s() < probe.garbage_delay_s()) {
+    probe.set_garbage_delay_s(settings.delay_s());
+  }
+  probe.set_has_garbage_settings(true);
 }
 
 // The issue time of a restarted node that reaches no other host omits the time for which it was
@@ -53,10 +67,7 @@ Result<pb::ControlReply> GroupReformer::ProbeReplica(const pb::ProbeReplicaReque
   const LocalReplicas& replicas = dependencies_.replicas;
   for (const raft::GroupStatus& status : replicas.host().GetGroupStatuses()) {
     const Replica* replica = replicas.FindReplica(status.group);
-    if (replica != nullptr &&
-        replica->state().name_space.store().garbage_queue().header().settings().version() > 0) {
-      probe.set_has_garbage_settings(true);
-    }
+    if (replica != nullptr) AddGarbageSettings(replica->state(), probe);
     if (status.group != group) continue;
     *probe.mutable_replica() =
         DescribeReplica(status, replicas.FindLeaderHandler(group) != nullptr);
@@ -74,7 +85,10 @@ Result<pb::ControlReply> GroupReformer::ProbeReplica(const pb::ProbeReplicaReque
     return reply;
   }
   probe.set_map_version(map.version());
-  probe.set_had_controller_contact(dependencies_.reporter.HasEverReachedController());
+  if (const std::optional<Duration> silence = dependencies_.reporter.GetControllerSilence()) {
+    probe.set_controller_silence_ms(*silence / 1ms);
+  }
+  probe.set_replacement_delay_ms(dependencies_.reporter.GetReplacementDelay() / 1ms);
   probe.set_route_version(map.GetRouteVersion(group));
   if (const pb::GroupRecord* record = map.FindGroup(group)) {
     probe.set_observed_term(record->observed().term());
@@ -158,6 +172,15 @@ std::string GroupReformer::EncodeShardCommand(const pb::ReformGroupRequest& requ
   const Replica* replica = dependencies_.replicas.FindReplica(request.group());
   begin.set_committed_issue_time_us(
       replica == nullptr ? 0 : replica->state().retries.FindNewestIssueTimeUs());
+  if (replica != nullptr &&
+      dependencies_.map.GetFeatureVersion() >= kUncertainWritesFeatureVersion) {
+    // This includes overwritten entries, since a replica that suspects a fork keeps them.
+    const raft::Group& group = *dependencies_.replicas.members().at(request.group())->group;
+    if (auto writes =
+            DescribeUncertainWrites(replica->state(), group.ListUncommittedCommands(UINT64_MAX))) {
+      *begin.mutable_uncertain_writes() = *std::move(writes);
+    }
+  }
   begin.set_is_former_voter(request.is_former_voter());
   begin.set_records_surviving_counters(true);
   begin.set_restarts_trash_retention(true);

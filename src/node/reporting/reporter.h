@@ -45,7 +45,6 @@ class Reporter {
 
   // False if the last report failed, and before the first.
   bool IsControllerReachable() const { return is_controller_reachable_; }
-  bool HasEverReachedController() const { return first_controller_version_.has_value(); }
 
   // See ControllerContact.
   std::optional<Duration> GetControllerSilence() const {

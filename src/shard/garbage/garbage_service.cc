@@ -228,6 +228,8 @@ pb::GarbageReply GarbageService::DescribeQueue() const {
     reply.set_wall_time_us(context_.node.time.GetWallTime(context_.loop.Now()) / 1us);
   }
   reply.set_is_waiting_for_voter(IsVoterOverdue());
+  reply.set_applied_index(context_.group.GetAppliedIndex());
+  reply.set_index_on_all_voters(context_.group.GetIndexOnAllVoters());
   return reply;
 }
 

@@ -47,6 +47,7 @@ void DescribeTransactions(const pb::ShardMetadata& metadata, pb::ShardInventory&
       incoming.set_export_effect_count(intent.staged().prepared().export_effect_count());
     } else {
       incoming.set_renamed_id(GetMovedEntry(intent.destination().entries()).attributes.id);
+      incoming.set_destination_path(intent.destination().path());
     }
   }
 }

@@ -2,41 +2,19 @@
 
 #include "base/injected_bug.h"
 #include "base/path.h"
-#include "shard/state/log_compression.h"
-#include "shard/state/log_entry.h"
-#include "shard/state/prepared_destination.h"
+#include "shard/state/log_entry_visitor.h"
 
 namespace ridgeway {
 
 UnappliedChanges::UnappliedChanges(const ShardState& state,
                                    std::span<const std::string_view> commands)
     : state_(state) {
-  std::string buffer;
+  const auto add_written_path = [this](std::string_view path) {
+    if (!IsBugInjected("read_ignores_unapplied_writes")) AddPath(path);
+  };
+  const auto add_command = [this](const pb::ShardCommand& command) { AddCommand(command); };
   for (const std::string_view entry : commands) {
-    ByteReader reader(DecompressLogEntry(entry, buffer));
-    const auto kind = reader.ReadFixed<LogEntryKind>();
-    const std::string_view body = reader.remaining();
-    pb::ShardCommand command;
-    if (kind == LogEntryKind::kWriteBatch) {
-      AddWriteBatch(reader);
-    } else if (kind == LogEntryKind::kCommand &&
-               command.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
-      AddCommand(command);
-    } else {
-      reader.Fail();
-    }
-    affects_all_paths_ |= !reader.ok();
-  }
-}
-
-void UnappliedChanges::AddWriteBatch(ByteReader& reader) {
-  if (IsBugInjected("read_ignores_unapplied_writes")) return;
-  const WriteBatchHeader header = WriteBatchHeader::Decode(reader);
-  for (Request request; !reader.empty();) {
-    if (!DecodeRequest(reader, request)) return reader.Fail();
-    if (header.has_destinations) PreparedDestination::Decode(reader);
-    AddPath(request.path);
-    if (request.operation == Operation::kRename) AddPath(request.destination);
+    if (!VisitLogEntry(entry, add_written_path, add_command)) affects_all_paths_ = true;
   }
 }
 

@@ -23,7 +23,6 @@ class UnappliedChanges {
   size_t PartitionFrame(std::string& frame) const;
 
  private:
-  void AddWriteBatch(ByteReader& reader);
   void AddCommand(const pb::ShardCommand& command);
   void AddPath(std::string_view path);
   bool MayAffectRead(const Request& request) const;

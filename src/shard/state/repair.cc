@@ -7,6 +7,7 @@
 #include "namespace/quota.h"
 #include "namespace/repairs.h"
 #include "shard/recovery/suspension.h"
+#include "shard/recovery/uncertain_writes.h"
 #include "shard/state/apply_command.h"
 #include "storage/tree/record.h"
 
@@ -36,6 +37,13 @@ void CommitIntents(ShardState& state, const pb::CommitIntents& commit) {
         CanCommit(state.name_space, *intent)) {
       RIDGEWAY_COVER("recovery.intent_committed");
       resolve.add_committed_intent_ids(intent->id());
+    }
+  }
+  if (commit.keeps_locations()) {
+    for (const uint64_t id : resolve.committed_intent_ids()) {
+      pb::Intent intent = state.intents.Remove(id);
+      intent.set_queues_garbage(false);
+      state.intents.Add(std::move(intent));
     }
   }
   ApplyResolve(state, resolve);
@@ -156,6 +164,7 @@ void AcknowledgeReport(pb::RecoveryState& recovery, uint64_t incarnation) {
   if (recovery.is_offline() || recovery.incarnation() != incarnation) return;
   recovery.clear_is_unreported();
   recovery.clear_findings();
+  recovery.clear_uncertain_paths();
   recovery.clear_is_former_voter();
 }
 
@@ -282,6 +291,7 @@ void SkipNumbersByTime(ShardState& state, const pb::BeginRecovery& begin) {
 void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
   pb::RecoveryState& recovery = state.recovery;
   if (begin.records_surviving_counters() && !recovery.is_offline()) RecordSurvivingCounters(state);
+  if (begin.has_uncertain_writes()) ApplyUncertainWrites(state, begin.uncertain_writes());
   // The survivor may also be behind an earlier recovery.
   for (uint64_t incarnation = recovery.incarnation(); incarnation < begin.incarnation();
        ++incarnation) {

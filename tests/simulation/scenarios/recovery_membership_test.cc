@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "recovery/reformation.h"
 #include "shard/state/shard_state.h"
@@ -231,13 +230,14 @@ TEST_P(RecoveryMembershipTest, IdsOfARecoveryThatNoSurvivorKnowsAreNotIssuedAgai
   EXPECT_EQ(garbage_sequences.size(), 2);
 }
 
-// A known issue: the number of skipped ids is periodic in the time of the recovery.
-TEST_P(RecoveryMembershipTest, KnownIssueRecoveriesOnePeriodApartIssueTheSameIds) {
+// The number of skipped ids is periodic in the time of the recovery. One second more separates
+// them.
+TEST_P(RecoveryMembershipTest, RecoveriesThatAreNotWholePeriodsApartIssueDistantIds) {
   constexpr Duration kPeriod = 1s * (1 << 19);
   constexpr Duration kSimulatedInterval = 60s;
   StartCluster({.node_count = 3});
   StopNodes({0, 1, 2});
-  cluster_->GetMachine(0).JumpWallClock(kPeriod - kSimulatedInterval);
+  cluster_->GetMachine(0).JumpWallClock(kPeriod + 1s - kSimulatedInterval);
   const Duration wall_time = simulator_.AddMachine().Start().GetLoop().GetWallTimeNs() * 1ns;
   TimePoint recovery_time = simulator_.Now() - wall_time % 1s + 500ms;
   std::set<EntryId> ids;
@@ -257,17 +257,19 @@ TEST_P(RecoveryMembershipTest, KnownIssueRecoveriesOnePeriodApartIssueTheSameIds
     ids.insert(GetEntryId("/file"));
     StopNodes({index});
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ids.size(), 2), "ids.size()");
+  EXPECT_EQ(*ids.rbegin() - *ids.begin(),
+            MakeEntryId(kFirstShard, 65'536) - MakeEntryId(kFirstShard, 0));
 }
 
 // The node with index 2 is the only survivor of a cluster with a garbage queue.
-class ReplacedSurvivorTest : public RecoveryMembershipTest {
+class RecoveryAfterReplacementTest : public RecoveryMembershipTest {
  protected:
-  void EnableGarbageQueue() {
+  void EnableGarbageQueue(uint64_t version = 1, uint64_t delay_s = 0) {
     pb::ControlRequest request;
     pb::GarbageSettings& settings =
         *request.mutable_garbage()->mutable_command()->mutable_configure();
-    settings.set_version(1);
+    settings.set_version(version);
+    settings.set_delay_s(delay_s);
     settings.set_enabled(true);
     ASSERT_TRUE(cluster_->Control(request).ok());
   }
@@ -280,9 +282,9 @@ class ReplacedSurvivorTest : public RecoveryMembershipTest {
   }
 
   void ReplaceSurvivorAndFreeFile() {
+    ASSERT_EQ(Await([&](auto done) { client_->Delete("/file", {}, done); }), ErrorCode::kOk);
     cluster_->AddNode();
     simulator_.RunFor(40s);
-    ASSERT_EQ(Await([&](auto done) { client_->Delete("/file", {}, done); }), ErrorCode::kOk);
     size_t delivered_count = 0;
     client_->ReadGarbage(1, [&](const Result<GarbageBatch>& batch) {
       if (batch.ok()) delivered_count = batch->locations.size();
@@ -290,28 +292,7 @@ class ReplacedSurvivorTest : public RecoveryMembershipTest {
     ASSERT_TRUE(simulator_.RunUntil([&] { return delivered_count == 1; }, 60s));
     StopNodes({0, 1, 3});
   }
-};
 
-// A known issue: the survivor has the same disk as in a cluster that never had a garbage queue.
-TEST_P(ReplacedSurvivorTest, KnownIssueSurvivorWithoutGarbageSettingsRestoresAFreedFile) {
-  StartCluster({.node_count = 3});
-  CreateFileWithLocation();
-  StopNodes({2});
-  simulator_.RunFor(3s);
-  EnableGarbageQueue();
-  ReplaceSurvivorAndFreeFile();
-  StartNodes({2});
-  if (const Status status = SimulatedRecovery(simulator_, *cluster_).RecoverAll(); !status.ok()) {
-    ASSERT_THAT(status.message(), HasSubstr("--accept-freed-data"));
-  }
-  ReplaceClient();
-  const ErrorCode code = Lookup("/file");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, ErrorCode::kOk), "code");
-}
-
-// The survivor has the garbage settings.
-class RecoveryAfterReplacementTest : public ReplacedSurvivorTest {
- protected:
   void SetUp() override {
     StartCluster({.node_count = 3});
     EnableGarbageQueue();
@@ -343,24 +324,40 @@ TEST_P(RecoveryAfterReplacementTest, RefusalOutlastsASeparateRecoveryOfTheContro
                   .ok());
 }
 
-TEST_P(RecoveryAfterReplacementTest, SurvivorThatRanUntilTheLossIsAccepted) {
+TEST_P(RecoveryAfterReplacementTest, SurvivorIsAcceptedWithinTheReplacementDelay) {
+  StopNodes({0, 1});
+  simulator_.RunFor(10s);
+  RecoverAll();
+  EXPECT_EQ(Lookup("/file"), ErrorCode::kOk);
+}
+
+TEST_P(RecoveryAfterReplacementTest, SurvivorIsAcceptedWithinTheGarbageDelay) {
+  EnableGarbageQueue(/*version=*/2, /*delay_s=*/3600);
   StopNodes({0, 1});
   simulator_.RunFor(40s);
   RecoverAll();
   EXPECT_EQ(Lookup("/file"), ErrorCode::kOk);
 }
 
-// A known issue: the survivor receives the same messages as in the previous test.
-TEST_P(RecoveryAfterReplacementTest, KnownIssueSurvivorThatWasCutOffRestoresAFreedFile) {
+TEST_P(RecoveryAfterReplacementTest, SurvivorThatWasCutOffIsRefused) {
   simulator_.GetNetwork().Isolate(cluster_->GetMachine(2).GetAddress());
   ReplaceSurvivorAndFreeFile();
   simulator_.GetNetwork().Heal();
-  if (const Status status = SimulatedRecovery(simulator_, *cluster_).RecoverAll(); !status.ok()) {
-    ASSERT_THAT(status.message(), HasSubstr("--accept-freed-data"));
-  }
-  ReplaceClient();
-  const ErrorCode code = Lookup("/file");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, ErrorCode::kOk), "code");
+  EXPECT_THAT(SimulatedRecovery(simulator_, *cluster_).RecoverAll().message(),
+              HasSubstr("--accept-freed-data"));
+}
+
+// The location is delivered before the sum of the two delays has passed.
+TEST_P(RecoveryAfterReplacementTest, GarbageDelayRunsDuringTheReplacementDelay) {
+  EnableGarbageQueue(/*version=*/2, /*delay_s=*/35);
+  simulator_.RunFor(1s);
+  simulator_.GetNetwork().Isolate(cluster_->GetMachine(2).GetAddress());
+  const TimePoint isolation_time = simulator_.Now();
+  ReplaceSurvivorAndFreeFile();
+  simulator_.GetNetwork().Heal();
+  EXPECT_THAT(SimulatedRecovery(simulator_, *cluster_).RecoverAll().message(),
+              HasSubstr("--accept-freed-data"));
+  EXPECT_LT(simulator_.Now() - isolation_time, NodeOptions().replacement_delay + 35s);
 }
 
 TEST_P(RecoveryMembershipTest, TimeOfLossPrecedesTheDowntimeOfASoleSurvivor) {
@@ -402,7 +399,6 @@ TEST_P(RecoveryMembershipTest, RemovedNodeCanBeTheSurvivor) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryAfterReplacementTest, GetTestSeeds());
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryMembershipTest, GetTestSeeds());
-INSTANTIATE_TEST_SUITE_P(Seeds, ReplacedSurvivorTest, GetTestSeeds());
 
 }  // namespace
 }  // namespace ridgeway::simulation

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cli/commands/check_command.h"
+#include "cli/garbage/recovery_guard.h"
+#include "recovery/reconciliation.h"
+
+namespace ridgeway {
+
+struct RecoveryResult {
+  std::set<NodeId> revoked_nodes;
+  bool is_controller_recovered = false;
+  bool knows_uncertain_writes = false;  // The feature version permits that.
+  std::vector<ShardId> leaderless_shards;
+  std::vector<ShardId> offline_shards;
+  recovery::ReconciliationReport report;
+  LocationConflicts conflicts;
+  std::optional<CheckOutput> check;
+};
+
+// Prints the same findings and warnings as text or as JSON. Succeeds only after the standard output
+// has accepted them all, so that the shards can forget them.
+Status PrintRecoveryReport(const Session& session, const RecoveryResult& result);
+
+}  // namespace ridgeway

@@ -1,0 +1,87 @@
+#include "cli/garbage/location_sorter.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <queue>
+
+#include "base/check.h"
+#include "base/errors.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr uint64_t kKeysPerRead = 4096;
+
+// /tmp is often in memory.
+std::string GetTemporaryDirectory() {
+  const char* directory = secure_getenv("TMPDIR");
+  return directory != nullptr && *directory != '\0' ? directory : "/var/tmp";
+}
+
+}  // namespace
+
+Status LocationSorter::AddLocation(const Location& location) {
+  if (unsorted_keys_.size() == run_length_) {
+    RIDGEWAY_RETURN_IF_ERROR(
+        AddContext("comparing the locations needs 12 bytes for each in TMPDIR", WriteRun()));
+  }
+  unsorted_keys_.push_back({location.server, static_cast<uint32_t>(location.object >> 32),
+                            static_cast<uint32_t>(location.object)});
+  return {};
+}
+
+Status LocationSorter::WriteRun() {
+  if (!file_.IsOpen()) {
+    file_path_ = GetTemporaryDirectory() + "/ridgeway-locations-XXXXXX";
+    file_ = Descriptor(mkostemp(file_path_.data(), O_CLOEXEC));
+    if (!file_.IsOpen()) return MakeSystemError("create", file_path_);
+    if (unlink(file_path_.c_str()) != 0) return MakeSystemError("unlink", file_path_);
+  }
+  std::ranges::sort(unsorted_keys_);
+  const std::string_view bytes(reinterpret_cast<const char*>(unsorted_keys_.data()),
+                               unsorted_keys_.size() * sizeof(Key));
+  const uint64_t offset = runs_.size() * bytes.size();
+  RIDGEWAY_RETURN_IF_ERROR(WriteFully(file_.get(), offset, bytes, file_path_));
+  runs_.push_back({.next_offset = offset, .end_offset = offset + bytes.size()});
+  unsorted_keys_.clear();
+  return {};
+}
+
+Status LocationSorter::RefillRun(Run& run) const {
+  run.next_index = 0;
+  run.keys.resize(std::min(kKeysPerRead, (run.end_offset - run.next_offset) / sizeof(Key)));
+  if (run.keys.empty()) return {};
+  const std::span buffer(reinterpret_cast<char*>(run.keys.data()), run.keys.size() * sizeof(Key));
+  RIDGEWAY_ASSIGN_OR_RETURN(byte_count,
+                            ReadFully(file_.get(), run.next_offset, buffer, file_path_));
+  if (byte_count < buffer.size()) return Status(ErrorCode::kIoError, file_path_ + " is truncated");
+  run.next_offset += byte_count;
+  return {};
+}
+
+Status LocationSorter::VisitInOrder(absl::FunctionRef<void(const Location&)> visit) {
+  std::ranges::sort(unsorted_keys_);
+  runs_.push_back({.keys = std::move(unsorted_keys_)});
+  using Head = std::pair<Key, size_t>;  // With the index of its run.
+  std::priority_queue<Head, std::vector<Head>, std::greater<>> heads;
+  const auto push_next_key = [&](size_t run_index) {
+    Run& run = runs_[run_index];
+    if (run.next_index == run.keys.size()) RIDGEWAY_RETURN_IF_ERROR(RefillRun(run));
+    if (!run.keys.empty()) heads.emplace(run.keys[run.next_index++], run_index);
+    return Status();
+  };
+  for (size_t index = 0; index < runs_.size(); ++index) {
+    RIDGEWAY_RETURN_IF_ERROR(push_next_key(index));
+  }
+  while (!heads.empty()) {
+    const auto [key, run_index] = heads.top();
+    heads.pop();
+    visit({.server = key[0], .object = uint64_t{key[1]} << 32 | key[2]});
+    RIDGEWAY_RETURN_IF_ERROR(push_next_key(run_index));
+  }
+  return {};
+}
+
+}  // namespace ridgeway

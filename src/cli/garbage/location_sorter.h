@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "base/descriptor.h"
+#include "ridgeway/entry.h"
+
+namespace ridgeway {
+
+// An external merge sort. It keeps one run in memory, and the others in an unlinked file in $TMPDIR
+// or /var/tmp. A location takes 12 bytes in either.
+class LocationSorter {
+ public:
+  explicit LocationSorter(size_t run_length) : run_length_(run_length) {}
+
+  Status AddLocation(const Location& location);
+
+  // Visits the locations by server and object. Call it once, after the last AddLocation.
+  Status VisitInOrder(absl::FunctionRef<void(const Location&)> visit);
+
+ private:
+  using Key = std::array<uint32_t, 3>;  // The server, and the high and low half of the object.
+
+  struct Run {
+    uint64_t next_offset = 0;  // The part that is only in the file.
+    uint64_t end_offset = 0;
+    std::vector<Key> keys;
+    size_t next_index = 0;
+  };
+
+  Status WriteRun();
+  Status RefillRun(Run& run) const;
+
+  const size_t run_length_;
+  std::vector<Key> unsorted_keys_;
+  std::vector<Run> runs_;
+  std::string file_path_;
+  Descriptor file_;
+};
+
+}  // namespace ridgeway
