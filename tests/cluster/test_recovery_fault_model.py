@@ -48,3 +48,12 @@ def test_report_asks_to_repeat_a_revocation_that_only_lost_nodes_knew(create_clu
     cluster.run(*revoke)
     assert "permission_denied" in run_program("ridgeway", "--config", config_path, "--timeout", 60,
                                               "create", "/file", expected_status=1).stderr
+
+
+def test_report_warns_of_an_early_replacement(create_cluster):
+    cluster = create_cluster()
+    cluster.run("garbage", "enable", "--delay", 3600)
+    cluster.run("create", "/file", "--location", "7:1")
+    cluster.run("admin", "check")
+    cluster.stop_nodes(1, 2)
+    assert "a survivor was replaced early" in cluster.run(*RECOVER_ALL, "--accept-data-loss").stdout
