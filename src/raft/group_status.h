@@ -38,7 +38,9 @@ struct GroupStatus {
 
   // The replica's files are a copy, and its peers have not shown that it has forgotten nothing.
   bool is_blocked_as_copy = false;
-  // The group may lack entries that this replica has committed, so it keeps them and stays out.
+  std::vector<NodeId>
+      conflicting_peers;  // Their history may lack entries that this one has committed.
+  // It has such a peer and no leader, so it keeps its entries and serves nothing.
   bool has_diverged = false;
   // A replica had ended its recovery before a peer showed that the node's disk was rolled back.
   bool has_resumed_from_old_disk = false;

@@ -31,8 +31,8 @@ void Consensus::Reform(uint64_t incarnation, std::string_view first_command,
   UpdateLeader();
   // After a divergence, the overwritten entries may be the acknowledged ones.
   if (first_overwritten_index > state_.commit_index &&
-      first_overwritten_index <= state_.log.GetLastIndex() &&
-      state_.metadata.divergence == Divergence::kNone) {
+      first_overwritten_index <= state_.log.GetLastIndex() && state_.MayDiscardEntries() &&
+      state_.conflicts.empty()) {
     RIDGEWAY_COVER("raft.overwritten_entries_discarded");
     state_.log.TruncateFrom(first_overwritten_index);
   }
@@ -45,6 +45,7 @@ void Consensus::Reform(uint64_t incarnation, std::string_view first_command,
   recovery_.reset();
   state_.is_recovering = false;
   state_.metadata.divergence = Divergence::kNone;
+  state_.conflicts.clear();
   SetTrustedEpoch(state_.environment.GetDiskEpoch());
   election_.ScheduleCampaign({});
 }
@@ -84,18 +85,38 @@ void Consensus::HandleMessage(NodeId sender, const Message& message) {
     case MessageType::kReadReply:
     case MessageType::kConfirmRequest:
     case MessageType::kConfirmReply:
+      if (ShowsConflict(sender, message)) return state_.RecordConflict(sender, message.term);
       AdoptTerm(message.term);
       if (message.term == state_.term) {
         HandleCurrentTermMessage(sender, message);
       } else if (message.type == MessageType::kAppend ||
                  message.type == MessageType::kConfirmRequest) {
-        state_.Send(sender, {.type = MessageType::kAppendReply, .flags = kRejected | kRecovering});
+        RejectEarlierLeader(sender);
       }
       break;
     default:
       break;
   }
   UpdateLeader();
+}
+
+// Neither history may adopt a term of the other, so this precedes the comparison of terms.
+bool Consensus::ShowsConflict(NodeId sender, const Message& message) const {
+  const auto known = state_.conflicts.find(sender);
+  if (known != state_.conflicts.end() && known->second.term == message.term) return true;
+  if (message.type != MessageType::kAppend ||
+      GetIncarnation(message.term) != GetIncarnation(state_.term)) {
+    return false;
+  }
+  return message.term >= state_.term
+             ? state_.ConflictsWith(message.position)
+             : state_.ConflictsWithEarlierLeader(message.term, message.commit_index);
+}
+
+void Consensus::RejectEarlierLeader(NodeId leader) {
+  // The other voters could elect without this one in the term after that of a conflicting peer.
+  if (!state_.conflicts.empty() && state_.leader == kNoNode) AdoptTerm(state_.last_skipped_term);
+  state_.Send(leader, {.type = MessageType::kAppendReply, .flags = kRejected | kRecovering});
 }
 
 void Consensus::HandleCurrentTermMessage(NodeId sender, const Message& message) {
@@ -146,6 +167,11 @@ void Consensus::HandlePeerDisconnected(NodeId peer) {
 void Consensus::Tick() {
   state_.SaveCommitIndex();
   TrimIdleCache();
+  if (state_.leader != kNoNode) {
+    std::erase_if(state_.conflicts, [this](const auto& entry) {
+      return state_.environment.Now() >= entry.second.time + kConflictLifetime;
+    });
+  }
   if (!leader_ || leader_->Tick()) return;
   RIDGEWAY_COVER("raft.leader_lost_quorum");
   StepDown();
@@ -231,14 +257,13 @@ void Consensus::SetTrustedEpoch(uint64_t epoch) {
   state_.SaveMetadata();
 }
 
-bool Consensus::PrepareToDiscardEntries(const MembershipRecord& history) {
-  if (GetIncarnation(history.position.term) == GetIncarnation(state_.term) &&
-      state_.ConflictsWithAny(history.term_boundaries)) {
-    state_.MarkDiverged();
-  }
-  const bool is_allowed = state_.PrepareToDiscardEntries();
-  UpdateLeader();
-  return is_allowed;
+bool Consensus::PrepareToDiscardEntries(NodeId sender, uint64_t sender_term,
+                                        const MembershipRecord& history) {
+  const bool has_conflict = !state_.MayDiscardEntries() ||
+                            (GetIncarnation(history.position.term) == GetIncarnation(state_.term) &&
+                             state_.ConflictsWithAny(history.term_boundaries));
+  if (has_conflict) state_.RecordConflict(sender, sender_term);
+  return !has_conflict;
 }
 
 void Consensus::AdvanceRecovery() {

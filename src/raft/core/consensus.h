@@ -83,16 +83,21 @@ class Consensus {
   // See GroupMetadata::trusted_epoch.
   void SetTrustedEpoch(uint64_t epoch);
 
-  // See ReplicaState for these two. The replica also diverges if `history`, which is to replace its
-  // entries, contradicts them.
-  bool PrepareToDiscardEntries(const MembershipRecord& history);
+  // Returns false, and records a conflict with `sender`, if the replica must keep its entries or
+  // `history`, which is to replace them, contradicts them.
+  bool PrepareToDiscardEntries(NodeId sender, uint64_t sender_term,
+                               const MembershipRecord& history);
+
   void SendWhenEntriesDurable(NodeId peer, const Message& message) {
     state_.SendWhenEntriesDurable(peer, message);
   }
 
  private:
   static constexpr uint64_t kCacheIdleTickCount = 25;
+  static constexpr Duration kConflictLifetime = 10s;  // In a replica that has a leader.
 
+  bool ShowsConflict(NodeId sender, const Message& message) const;
+  void RejectEarlierLeader(NodeId leader);
   void HandleCurrentTermMessage(NodeId sender, const Message& message);
   void HandleReadReply(NodeId leader, const Message& reply);
   void AdvanceRecovery();

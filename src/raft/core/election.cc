@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/coverage.h"
+#include "raft/incarnation.h"
 
 namespace ridgeway::raft {
 namespace {
@@ -70,12 +71,14 @@ void Election::RestartTimeout() {
 
 void Election::HandleVoteRequest(NodeId sender, const Message& request) {
   const bool is_pre_vote = request.type == MessageType::kPreVote;
+  ByteReader reader(request.payload);
+  const bool has_conflict = state_.ConflictsWith(request.GetCommittedPosition()) ||
+                            state_.ConflictsWithAny(ReadTermBoundaries(reader));
+  // A rejection would pass this term to another history. A replaced incarnation needs it.
+  if (has_conflict && GetIncarnation(request.term) == GetIncarnation(state_.term)) return;
   if (sender == state_.leader && request.term >= state_.term) HandleLeaderLoss();
   bool is_granted = false;
-  ByteReader reader(request.payload);
-  if ((!HasLiveLeader() || request.HasFlag(kTransfer)) &&
-      !state_.ConflictsWith(request.GetCommittedPosition()) &&
-      !state_.ConflictsWithAny(ReadTermBoundaries(reader))) {
+  if ((!HasLiveLeader() || request.HasFlag(kTransfer)) && !has_conflict) {
     is_granted = is_pre_vote ? DecidePreVote(sender, request) : DecideVote(sender, request);
   }
   SendVoteMessage(sender,

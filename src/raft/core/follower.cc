@@ -19,13 +19,15 @@ void Follower::HandleAppend(const Message& append) {
 
 void Follower::ProcessAppend(const Message& append) {
   Session& session = GetSession();
-  if (state_.ConflictsWith(append.position)) state_.MarkDiverged();
-  if (state_.HasDiverged()) return;
+  if (state_.leader == kNoNode) return;  // An earlier append has shown a conflict.
+  if (state_.ConflictsWith(append.position))
+    return state_.RecordConflict(state_.leader, append.term);
   // Committed entries match those of the leader, and may be compacted already.
   if (append.position.index > state_.commit_index && !state_.log.Contains(append.position)) {
     return Reject(append);
   }
   AppendEntries(append);
+  if (state_.leader == kNoNode) return;
   if (append.HasFlag(kSyncRequested)) state_.environment.SyncWritesNow();
   session.is_reply_due |= append.HasFlag(kReplyRequested);
   LearnCommitIndex(append.commit_index);
@@ -53,6 +55,7 @@ void Follower::Flush() {
     ByteReader reader(encoded);
     ProcessAppend(ReadMessage(reader));
   }
+  if (state_.leader == kNoNode) return;
   const LogIndex index = GetAcknowledgeableIndex();
   if (!session.is_reply_due && index <= session.acknowledged_index) return;
   // A later acknowledgement, or the reply to the next heartbeat, replaces a lost one.
@@ -77,12 +80,13 @@ void Follower::AppendEntries(const Message& append) {
   for (ByteReader reader(append.payload); !reader.empty();) {
     const EntryView entry = ReadEntry(reader);
     if (++index <= state_.commit_index) {
-      if (state_.ConflictsWith({entry.term, index})) return state_.MarkDiverged();
+      if (state_.ConflictsWith({entry.term, index}))
+        return state_.RecordConflict(state_.leader, append.term);
       continue;
     }
     if (index <= state_.log.GetLastIndex()) {
       if (state_.log.Contains({entry.term, index})) continue;
-      if (!state_.PrepareToDiscardEntries()) return;
+      if (!state_.MayDiscardEntries()) return state_.RecordConflict(state_.leader, append.term);
       RIDGEWAY_COVER("raft.log_truncated");
       state_.log.TruncateFrom(index);
     }

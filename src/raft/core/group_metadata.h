@@ -21,10 +21,11 @@ struct KnownPosition {
 // commit other entries than this replica has. The values are stored.
 enum class Divergence : uint8_t {
   kNone = 0,
-  // Such a voter has reported itself. The replica diverges instead of discarding an entry, until a
-  // leader has its whole log.
+  // Such a voter has reported itself. The replica records a conflict instead of discarding an
+  // entry, until a leader has its whole log.
   kSuspected = 1,
-  // The replica keeps its data for the operator, and takes no part in this incarnation.
+  // Only stored by release 0.2.0. The replica keeps its data, and takes no part in this
+  // incarnation.
   kDiverged = 2,
 };
 

@@ -40,8 +40,8 @@ enum class MessageType : uint8_t {
   // The sender's term boundaries follow them. With kRecovering, it is an unverified copy.
   kRecoveryReply = 10,
   kMembershipQuery = 11,
-  // `payload` is a committed MembershipRecord without the receiver. `position` is that of the entry
-  // or snapshot from which the sender has that membership.
+  // `payload` is a committed MembershipRecord without the receiver. For release 0.2.0, `position`
+  // is that of the entry or snapshot from which the sender has that membership.
   kRemoval = 12,
   // `nonce` names the transfer; `payload` is block `sequence`, of which 0 is the header. With
   // kReplyRequested, it is probe number `index`, and has no payload. `commit_index` is the size of
@@ -93,6 +93,8 @@ enum MessageFlag : uint16_t {
   kDiskSlow = 1 << 13,          // kAppendReply: a transfer to the sender would take long.
   kDiskFull = 1 << 14,          // kAppendReply: see Conditions::is_disk_full.
   kDiskStalled = 1 << 15,       // kAppendReply.
+  // kRecoveryReply: the sender has recovered, and has no forgotten terms left to skip.
+  kHasCurrentTerm = kCanLead,
 };
 
 // Of unacknowledged appends.

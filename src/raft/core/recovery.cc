@@ -2,29 +2,26 @@
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
-#include "raft/incarnation.h"
+#include "raft/core/term_skip.h"
 
 namespace ridgeway::raft {
 namespace {
 
-constexpr Duration kWallTimePerTerm = 100ms;
-constexpr uint64_t kMaxRandomTermCount = 1 << 16;
 constexpr Duration kUsualRecoveryTime = 1s;
 
-// A term from the wall time is also higher than the forgotten ones. Without that, a witness that
-// has compacted its log could win an election, since neither side could compare the committed
-// entries.
-uint64_t ChooseLastSkippedTerm(uint64_t term, Environment& environment) {
-  const auto offset = static_cast<uint64_t>(environment.GetWallTime() / kWallTimePerTerm);
-  const uint64_t wall_time_term = GetFirstTerm(GetIncarnation(term)) + offset;
-  if (offset < GetFirstTerm(1) / 2 && wall_time_term > term) return wall_time_term;
-  return term + 1 + environment.GenerateRandom() % kMaxRandomTermCount;
+// `voters` may be those of a joint membership, or of one that has lost a voter since. Then half of
+// them can be a quorum, so `nodes` must have more. Of two voters, each quorum has both.
+bool IntersectsEachQuorum(const std::vector<NodeId>& nodes, const std::vector<NodeId>& voters) {
+  const size_t count =
+      std::ranges::count_if(voters, [&](NodeId voter) { return ContainsNode(nodes, voter); });
+  return voters.size() == 2 ? count > 0 : 2 * count > voters.size();
 }
 
 }  // namespace
 
 Recovery::Recovery(ReplicaState& state)
     : state_(state),
+      is_new_replica_(state.log.GetLastIndex() == 0),
       nonce_(state.environment.GenerateRandom()),
       start_time_(state.environment.Now()) {
   state_.is_recovering = !IsBugInjected("vote_from_old_disk");
@@ -42,9 +39,11 @@ void Recovery::Advance() {
     if (is_complete || (!responders_.empty() && now >= first_reply_time_ + timeout / 2)) {
       return TrustDisk(peers);
     }
-  } else if (is_complete && (!state_.IsUnverifiedCopy() || HasVerifierInEachQuorum(peers))) {
+  } else if (is_complete &&
+             (!state_.IsUnverifiedCopy() || IntersectsEachQuorum(verifiers_, peers))) {
     RIDGEWAY_COVER("raft.recovered_from_all_voters");
     max_term_ = std::max(max_term_, state_.term);
+    if (MayQuorumHaveRestarted(peers)) SkipForgottenTerms();
     return Finish(max_term_, newest_report_);
   }
   if (now >= next_query_time_) SendQueries();
@@ -64,6 +63,7 @@ void Recovery::HandleRecoveryReply(NodeId sender, const Message& reply) {
     return;
   }
   if (!reply.HasFlag(kRecovering)) InsertNode(verifiers_, sender);
+  if (reply.HasFlag(kHasCurrentTerm)) InsertNode(current_responders_, sender);
   newest_report_.Merge({reply.position, std::move(voters)});
   if (ListRequiredPeers() != previous_peers) next_query_time_ = {};
 }
@@ -87,14 +87,6 @@ KnownPosition Recovery::GetNewestPosition() const {
   KnownPosition newest = state_.GetNewestKnownPosition();
   newest.Merge(newest_report_);
   return newest;
-}
-
-// `voters` may be those of a joint membership, or of one that has lost a voter since. Then half of
-// them can be a quorum, so the verifiers must be more. Of two voters, each quorum has both.
-bool Recovery::HasVerifierInEachQuorum(const std::vector<NodeId>& voters) const {
-  const size_t verifier_count = std::ranges::count_if(
-      voters, [this](NodeId voter) { return ContainsNode(verifiers_, voter); });
-  return voters.size() == 2 ? verifier_count > 0 : 2 * verifier_count > voters.size();
 }
 
 bool Recovery::IsBlockedAsCopy() const {
@@ -123,9 +115,6 @@ void Recovery::SendQueries() {
   }
 }
 
-// An absent voter may be the only witness of a rollback, and have entries of terms that this
-// replica has forgotten. If the next leader reused such a term, different entries would pass for
-// equal.
 void Recovery::TrustDisk(const std::vector<NodeId>& peers) {
   state_.is_recovering = false;
   bool has_absent_voter = false;
@@ -134,11 +123,18 @@ void Recovery::TrustDisk(const std::vector<NodeId>& peers) {
     has_absent_voter = true;
     state_.environment.RecordAbsentVoter(peer);
   }
-  if (!has_absent_voter) return;
-  RIDGEWAY_COVER("raft.terms_skipped");
-  state_.last_skipped_term =
-      ChooseLastSkippedTerm(std::max(state_.term, max_term_), state_.environment);
-  state_.term_skip_expiry = state_.environment.Now() + 2 * state_.options.election_timeout;
+  if (has_absent_voter || MayQuorumHaveRestarted(peers)) SkipForgottenTerms();
+}
+
+// Even the replies of all voters do not rule out forgotten terms then: it may have been rolled
+// back.
+bool Recovery::MayQuorumHaveRestarted(const std::vector<NodeId>& voters) const {
+  return !is_new_replica_ && !IntersectsEachQuorum(current_responders_, voters);
+}
+
+void Recovery::SkipForgottenTerms() {
+  state_.SkipTermsUpTo(
+      ChooseWallTimeTermSkip(std::max(state_.term, max_term_), state_.environment));
 }
 
 void Recovery::Finish(uint64_t abstention_term, const KnownPosition& vote_floor) {

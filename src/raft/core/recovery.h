@@ -37,12 +37,14 @@ class Recovery {
  private:
   KnownPosition GetNewestPosition() const;
   std::vector<NodeId> ListRequiredPeers() const { return GetNewestPosition().voters; }
-  bool HasVerifierInEachQuorum(const std::vector<NodeId>& voters) const;
+  bool MayQuorumHaveRestarted(const std::vector<NodeId>& voters) const;
   void SendQueries();
   void TrustDisk(const std::vector<NodeId>& peers);
+  void SkipForgottenTerms();
   void Finish(uint64_t abstention_term, const KnownPosition& vote_floor);
 
   ReplicaState& state_;
+  const bool is_new_replica_;
   const uint64_t nonce_;
   const TimePoint start_time_;
   TimePoint next_query_time_;
@@ -50,6 +52,7 @@ class Recovery {
   std::vector<NodeId> responders_;
   // The responders that are no unverified copies, and whose logs agree with the local one.
   std::vector<NodeId> verifiers_;
+  std::vector<NodeId> current_responders_;  // With kHasCurrentTerm.
   uint64_t max_term_ = 0;
   KnownPosition newest_report_;
 };

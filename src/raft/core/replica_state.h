@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "raft/core/entry_log.h"
@@ -38,6 +39,12 @@ struct Conditions {
   Duration round_trip{};  // Of the node's last read rounds. 0 if it has confirmed no read.
 };
 
+// The last message of a peer with another history.
+struct Conflict {
+  uint64_t term = 0;
+  TimePoint time;
+};
+
 inline EntryView ViewEntry(const LogEntry& entry) {
   return {entry.term, static_cast<EntryType>(entry.type), entry.data};
 }
@@ -71,14 +78,20 @@ class ReplicaState {
   std::vector<LogPosition> ListTermBoundaries(LogIndex index,
                                               size_t max_count = kMaxTermBoundaryCount) const;
 
+  // True if the leader of an earlier `leader_term` cannot have committed the entries that this
+  // replica has up to `leader_commit_index`.
+  bool ConflictsWithEarlierLeader(uint64_t leader_term, LogIndex leader_commit_index) const;
+
   bool HasDiverged() const { return metadata.divergence == Divergence::kDiverged; }
 
-  // Makes this replica a follower that counts toward no quorum. See Divergence.
-  void MarkDiverged();
+  // `peer` has another history in `peer_term`. That does not show which of the two is the fork.
+  void RecordConflict(NodeId peer, uint64_t peer_term);
 
-  // Required before discarding entries that no leader is known to have. If that is not allowed,
-  // marks the replica as diverged and returns false.
-  bool PrepareToDiscardEntries();
+  // Required for discarding entries that no leader is known to have.
+  bool MayDiscardEntries() const { return metadata.divergence == Divergence::kNone; }
+
+  // Makes the next election skip the terms up to `last_term`, unless a leader lasts.
+  void SkipTermsUpTo(uint64_t last_term);
 
   // A leader has all entries of this replica.
   void ClearSuspectedDivergence();
@@ -134,6 +147,9 @@ class ReplicaState {
   Conditions conditions;
 
   bool is_recovering = true;
+  // A peer's messages of the recorded term are dropped. In another term it is compared anew, since
+  // its replica may have been rebuilt.
+  std::map<NodeId, Conflict> conflicts;
   // This replica supports no pre-vote up to this term, unless a leader lasts until the expiry.
   uint64_t last_skipped_term = 0;
   TimePoint term_skip_expiry;

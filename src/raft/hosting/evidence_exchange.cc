@@ -106,7 +106,7 @@ void EvidenceExchange::HandleSupersededBoots(NodeId sender, const Message& messa
     return host_.Fail(
         Status(ErrorCode::kExists,
                fmt::format("another process has replaced this one as node {}, with a copy of this "
-                           "data directory; to run both, empty this directory",
+                           "data directory; to run both, move this directory aside",
                            host_.node)));
   }
   if (is_disk_stale) RecoverReplicas(sender);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/coverage.h"
 #include "base/errors.h"
 #include "raft/copy_advice.h"
@@ -20,31 +22,34 @@ HostedReplica::HostedReplica(HostContext& host, GroupId id, const PersistentStat
 GroupStatus HostedReplica::GetStatus() const {
   const ReplicaState& state = GetState();
   const Leader* leader = consensus_.GetLeader();
-  return {.group = state.group,
-          .role = state.role,
-          .term = state.term,
-          .leader = state.leader,
-          .last_term = state.log.GetLast().term,
-          .last_index = state.log.GetLastIndex(),
-          .commit_index = state.commit_index,
-          .applied_index = state.conditions.applied_index,
-          .snapshot_index = state.log.GetBase().index,
-          .term_start_index = leader == nullptr ? 0 : leader->GetTermStartIndex(),
-          .is_recovering = state.is_recovering || !snapshots_.HasState(),
-          .has_state = snapshots_.HasState() || snapshots_.IsSuspended(),
-          .is_loading = snapshots_.IsLoading(),
-          .latest_membership = state.GetMembership(),
-          .refused_state_bytes = snapshots_.GetRefusedStateBytes(),
-          .replay_excess_bytes = snapshots_.GetReplayExcessBytes(),
-          .is_suspended = snapshots_.IsSuspended(),
-          .is_behind_in_apply = snapshots_.HasState() && state.IsBehindInApply(),
-          .lagging_voters = leader == nullptr ? std::vector<NodeId>() : leader->ListLaggingVoters(),
-          .is_blocked_as_copy = consensus_.IsBlockedAsCopy(),
-          .has_diverged = state.HasDiverged(),
-          .has_resumed_from_old_disk = GetHost().rollback_detector.HasResumedFromOldDisk(),
-          .election_count = state.election_count,
-          .snapshot_count = snapshots_.GetSnapshotCount(),
-          .read_round_count = state.read_round_count};
+  const auto conflicting_peers = std::views::keys(state.conflicts);
+  return {
+      .group = state.group,
+      .role = state.role,
+      .term = state.term,
+      .leader = state.leader,
+      .last_term = state.log.GetLast().term,
+      .last_index = state.log.GetLastIndex(),
+      .commit_index = state.commit_index,
+      .applied_index = state.conditions.applied_index,
+      .snapshot_index = state.log.GetBase().index,
+      .term_start_index = leader == nullptr ? 0 : leader->GetTermStartIndex(),
+      .is_recovering = state.is_recovering || !snapshots_.HasState(),
+      .has_state = snapshots_.HasState() || snapshots_.IsSuspended(),
+      .is_loading = snapshots_.IsLoading(),
+      .latest_membership = state.GetMembership(),
+      .refused_state_bytes = snapshots_.GetRefusedStateBytes(),
+      .replay_excess_bytes = snapshots_.GetReplayExcessBytes(),
+      .is_suspended = snapshots_.IsSuspended(),
+      .is_behind_in_apply = snapshots_.HasState() && state.IsBehindInApply(),
+      .lagging_voters = leader == nullptr ? std::vector<NodeId>() : leader->ListLaggingVoters(),
+      .is_blocked_as_copy = consensus_.IsBlockedAsCopy(),
+      .conflicting_peers = {conflicting_peers.begin(), conflicting_peers.end()},
+      .has_diverged = state.HasDiverged() || (!state.conflicts.empty() && state.leader == kNoNode),
+      .has_resumed_from_old_disk = GetHost().rollback_detector.HasResumedFromOldDisk(),
+      .election_count = state.election_count,
+      .snapshot_count = snapshots_.GetSnapshotCount(),
+      .read_round_count = state.read_round_count};
 }
 
 Consensus& HostedReplica::UpdateConsensus() {
@@ -296,11 +301,12 @@ void HostedReplica::ReportBlockedCopy() {
 
 void HostedReplica::ReportDivergence() {
   const ReplicaState& state = GetState();
-  if (!state.HasDiverged() || std::exchange(is_divergence_reported_, true)) return;
+  const bool has_conflict = state.HasDiverged() || !state.conflicts.empty();
+  if (std::exchange(is_divergence_reported_, has_conflict) || !has_conflict) return;
   spdlog::error(
-      "event=replica_diverged node={} group={} commit_index={} message=[after the rollback of "
-      "another node's disk, the group may lack writes that this replica has] action=[keeping its "
-      "data, and serving nothing from it]",
+      "event=replica_diverged node={} group={} commit_index={} message=[after the rollback of a "
+      "disk, a peer has another history than this replica] action=[keeping its data, and serving "
+      "only with a quorum of its own history]",
       state.self, state.group, state.commit_index);
 }
 

@@ -105,7 +105,7 @@ void ReplicaDirectory::HandleMessage(NodeId sender, const DiskVersion& disk_vers
     RIDGEWAY_COVER("raft.replica_created_by_peer");
     replica = &CreateReplica(message.group, sender);
   }
-  if (message.type == MessageType::kRemoval) return HandleRemoval(*replica, message);
+  if (message.type == MessageType::kRemoval) return HandleRemoval(*replica, sender, message);
   replica->HandleMessage(sender, message);
 }
 
@@ -149,6 +149,8 @@ void ReplicaDirectory::AnswerRecoveryQuery(NodeId sender, const DiskVersion& dis
     trusted_epoch = state.metadata.trusted_epoch;
     reply.flags = GetFlagIf(
         state.HasDiverged() || state.ConflictsWith(query.GetCommittedPosition()), kDiverged);
+    reply.flags |=
+        GetFlagIf(!state.is_recovering && state.last_skipped_term <= state.term, kHasCurrentTerm);
     reply.term = state.term;
     reply.SetCommittedPosition(state.GetCommittedPosition());
     newest = state.GetNewestKnownPosition();
@@ -192,18 +194,15 @@ void ReplicaDirectory::NotifyIfRemoved(NodeId sender, GroupId id) {
                             .payload = payload});
 }
 
-void ReplicaDirectory::HandleRemoval(HostedReplica& replica, const Message& removal) {
+void ReplicaDirectory::HandleRemoval(HostedReplica& replica, NodeId sender,
+                                     const Message& removal) {
   ByteReader reader(removal.payload);
   MembershipRecord record = ReadMembershipRecord(reader);
   const ReplicaState& state = replica.GetState();
-  // Such a sender has resumed from an old disk, and has never removed this node.
-  const bool is_from_obsolete_fork =
-      removal.position < state.log.GetMembershipAt(state.commit_index).position &&
-      state.ConflictsWithAny(record.term_boundaries);
   // A newer membership in the local log means that this node may have been added since.
-  if (!reader.ok() || IsMember(record.membership, host_.node) || is_from_obsolete_fork ||
+  if (!reader.ok() || IsMember(record.membership, host_.node) ||
       state.log.GetLatestMembership().position > record.position ||
-      !replica.UpdateConsensus().PrepareToDiscardEntries(record)) {
+      !replica.UpdateConsensus().PrepareToDiscardEntries(sender, removal.term, record)) {
     return;
   }
   RIDGEWAY_COVER("raft.replica_removed");

@@ -38,7 +38,7 @@ class ReplicaDirectory {
   bool ShouldCreateReplica(const Message& message) const;
   void AnswerRecoveryQuery(NodeId sender, const DiskVersion& disk_version, const Message& query);
   void NotifyIfRemoved(NodeId sender, GroupId id);
-  void HandleRemoval(HostedReplica& replica, const Message& removal);
+  void HandleRemoval(HostedReplica& replica, NodeId sender, const Message& removal);
   void RemoveReplica(HostedReplica& replica, MembershipRecord record);
 
   HostContext& host_;

@@ -347,7 +347,7 @@ void ReplicaSnapshots::HandleMessage(NodeId sender, const Message& message) {
   } else if (message.type == MessageType::kSnapshotRequest) {
     HandleRequest(sender, message);
   } else if (message.term >= state_.term &&
-             consensus_.PrepareToDiscardEntries(ReadHistory(message))) {
+             consensus_.PrepareToDiscardEntries(sender, message.term, ReadHistory(message))) {
     consensus_.AdoptTerm(message.term);  // A leader of an earlier term may contradict the snapshot.
     const LogIndex min_index =
         std::max(state_.conditions.applied_index + 1, state_.log.GetBase().index);
