@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace ridgeway {
 
 Status FeatureVersionRange::CheckClusterVersion(uint32_t cluster_version) const {
-  if (cluster_version < kOldestFeatureVersion || Contains(cluster_version)) return {};
+  // Not kOldestFeatureVersion: once that rises, a cluster that skips a release must not pass.
+  constexpr uint32_t kFirstRollingVersion = 5;
+  if (cluster_version == 0 || Contains(std::max(cluster_version, kFirstRollingVersion))) return {};
   return Status(
       ErrorCode::kVersionMismatch,
       fmt::format("the cluster has feature version {}, and this node supports {} to {}; {}",

@@ -27,8 +27,8 @@ struct FeatureVersionRange {
   bool Contains(uint32_t version) const { return version >= oldest && version <= newest; }
 
   // Fails with version_mismatch unless a node with this range can be a member of a cluster with
-  // `cluster_version`. A version below kOldestFeatureVersion passes: it is 0 in a new cluster, or
-  // was stored before the upgrade, and the controller raises it.
+  // `cluster_version`. That is 0 in a new cluster. Versions 1 to 4 count as 5, in which their
+  // stored data is valid.
   Status CheckClusterVersion(uint32_t cluster_version) const;
 };
 

@@ -9,6 +9,7 @@
 #include "base/space_level.h"
 #include "controller/reported_quorum.h"
 #include "controller/security_state.h"
+#include "controller/upgrade.h"
 #include "raft/incarnation.h"
 
 namespace ridgeway {
@@ -41,6 +42,7 @@ pb::NodeReport CopyWithoutShardLoads(const pb::NodeReport& report) {
   *copy.mutable_load() = report.load();
   *copy.mutable_groups() = report.groups();
   if (report.has_replica_problems()) *copy.mutable_replica_problems() = report.replica_problems();
+  if (report.has_recent_clients()) *copy.mutable_recent_clients() = report.recent_clients();
   copy.set_map_version(report.map_version());
   copy.set_replica_count(report.replica_count());
   return copy;
@@ -184,7 +186,7 @@ void ControllerLeader::RunPeriodicWork() {
   for (const NodeId node : tracker_.DetectUnresponsiveNodes()) context_.probe_node(node);
   tracker_.CompletePendingRemovals();
   AnswerDeferredRevocations();
-  tracker_.RaiseFeatureVersion();
+  RaiseFeatureVersion(editor_);
   StoreIssueTime();
   key_rotator_.Advance(state_.map().settings(), HasLogSpace(editor_.map()));
   ScheduleReconciliation();
@@ -209,7 +211,7 @@ void ControllerLeader::ScheduleReconciliation() {
   if (reconciliation_timer_.IsRunning()) return;
   reconciliation_timer_.Start(kReconciliationDelayPerNode * editor_.map().nodes().size(), [this] {
     // The first shards of a new cluster then start at its version.
-    tracker_.RaiseFeatureVersion();
+    RaiseFeatureVersion(editor_);
     placement_.Reconcile();
   });
 }
@@ -359,6 +361,9 @@ Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::Co
     }
     case pb::ControlRequest::kSetBalancer:
       SetBalancerEnabled(request.set_balancer().enabled());
+      return {};
+    case pb::ControlRequest::kSetUpgradeHold:
+      SetUpgradeHold(request.set_upgrade_hold().is_held(), editor_);
       return {};
     case pb::ControlRequest::kRotateTicketKeys:
       if (!request.rotate_ticket_keys().retire_previous()) {

@@ -63,21 +63,6 @@ NodeTracker::NodeTracker(EventLoop& loop, MapEditor& editor, Duration replacemen
       last_check_(loop.Now()),
       last_change_(loop.Now()) {}
 
-void NodeTracker::RaiseFeatureVersion() {
-  uint32_t version = UINT32_MAX;
-  for (const auto& [id, node] : editor_.map().nodes()) {
-    if (IsClusterMember(node)) version = std::min(version, node.process().newest_feature_version());
-  }
-  // A node that has been down since the upgrade cannot return with an earlier version.
-  version = std::max<uint32_t>(version, kOldestFeatureVersion);
-  if (version == UINT32_MAX || version <= editor_.map().settings().feature_version()) return;
-  pb::ClusterSettings settings = editor_.map().settings();
-  settings.set_feature_version(version);
-  editor_.PutSettings(std::move(settings));
-  editor_.RecordEvent("feature_version", fmt::format("raised to {}", version),
-                      "every node supports it");
-}
-
 NodeId NodeTracker::AdmitNode(const pb::JoinRequest& request) {
   const FeatureVersionRange versions{request.oldest_feature_version(),
                                      request.newest_feature_version()};

@@ -22,9 +22,6 @@ class NodeTracker {
   // Returns kNoNode if the node does not support the cluster's feature version.
   NodeId AdmitNode(const pb::JoinRequest& request);
 
-  // Raises it to the newest version that every member supports, including those that are down.
-  void RaiseFeatureVersion();
-
   // Returns true if the report changed a node or a group in the map. Ignores a report that a later
   // one has overtaken.
   bool AcceptReport(const pb::NodeReport& report);

@@ -75,6 +75,7 @@ ChangeKind GetChangeKind(const pb::ControlRequest& request) {
       return request.quota().has_set() || request.quota().has_clears() ? ChangeKind::kQuota
                                                                        : ChangeKind::kNone;
     case pb::ControlRequest::kSetBalancer:
+    case pb::ControlRequest::kSetUpgradeHold:
     case pb::ControlRequest::kDrainNode:
     case pb::ControlRequest::kRemoveNode:
     case pb::ControlRequest::kRotateTicketKeys:

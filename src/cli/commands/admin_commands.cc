@@ -275,6 +275,7 @@ void AddAdminCommands(Command& root) {
       .AddChoice("state", arguments->balancer_state, {"on", "off"}, "", Presence::kRequired);
   AddCheckCommand(admin);
   AddRecoverCommand(admin);
+  AddUpgradeCommands(admin);
   const auto add_node_command = [&](const std::string& name, const std::string& text, auto run) {
     const auto append_node = [arguments](const std::string& id_text) -> Status {
       RIDGEWAY_ASSIGN_OR_RETURN(id, ParseInteger<NodeId>("value", id_text));

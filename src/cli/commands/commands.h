@@ -19,6 +19,7 @@ void AddTopCommand(Command& root);          // top
 void AddAdminCommands(Command& root);       // route, admin
 void AddCheckCommand(Command& admin);       // admin check
 void AddRecoverCommand(Command& admin);     // admin recover-shard
+void AddUpgradeCommands(Command& admin);    // admin upgrade
 void AddCredentialCommands(Command& root);  // credentials
 void AddDeploymentCommands(Command& root);  // cluster, host
 

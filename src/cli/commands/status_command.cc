@@ -10,7 +10,9 @@
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "cli/remote_cluster.h"
+#include "cli/version_status.h"
 #include "cli/wait.h"
+#include "protocol/upgrade_messages.h"
 #include "runtime/security/credentials.h"
 
 namespace ridgeway {
@@ -49,7 +51,7 @@ Json ConvertNode(const pb::NodeStatus& node) {
                  {"pid", node.process().pid()},
                  {"data_directory", node.process().data_directory()},
                  {"metrics_url", node.process().metrics_url()},
-                 {"newest_feature_version", node.process().newest_feature_version()},
+                 {"newest_feature_version", GetNewestFeatureVersion(node.process())},
                  {"dashboard_url", node.process().dashboard_url()},
                  {"certificate_serial", fmt::to_string(node.process().certificate_serial())},
                  {"certificate_expires_at_s", node.process().certificate_expires_at_s()},
@@ -87,7 +89,8 @@ Json ConvertShard(const pb::GroupStatus& shard) {
                    {"trash_bytes", summary.trash_bytes()},
                    {"trash_partition_count", summary.trash_partition_count()},
                    {"intent_count", summary.intent_count()},
-                   {"transaction_count", summary.transaction_count()}},
+                   {"transaction_count", summary.transaction_count()},
+                   {"feature_version", GetShardFeatureVersion(summary)}},
                   result);
   return result;
 }
@@ -119,6 +122,7 @@ std::string FormatStatusJson(const pb::StatusReply& status) {
   for (const pb::GroupStatus& shard : status.shards()) {
     result["shards"].push_back(ConvertShard(shard));
   }
+  AddVersionFields(status, result);
   return result.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
 }
 
@@ -131,7 +135,7 @@ std::string FormatDataDirectory(const pb::NodeStatus& node) {
 std::string FormatNodeTable(const pb::StatusReply& status) {
   std::vector<std::vector<std::string>> rows = {{"NODE", "STATE", "ADDRESS", "DOMAIN", "REPLICAS",
                                                  "LEADERS", "CPU", "LOOKUPS/S", "WRITES/S",
-                                                 "MEMORY", "DIRECTORY"}};
+                                                 "MEMORY", "VERSION", "DIRECTORY"}};
   for (const pb::NodeStatus& node : status.nodes()) {
     const pb::NodeLoad& load = node.load();
     rows.push_back(
@@ -142,7 +146,7 @@ std::string FormatNodeTable(const pb::StatusReply& status) {
          FormatCell(node.has_load(), fmt::format("{:.0f}", load.lookups_per_second())),
          FormatCell(node.has_load(), fmt::format("{:.0f}", load.writes_per_second())),
          FormatCell(node.has_load(), FormatByteCount(load.resident_bytes())),
-         FormatDataDirectory(node)});
+         fmt::to_string(GetNewestFeatureVersion(node.process())), FormatDataDirectory(node)});
   }
   return FormatTable(rows);
 }
@@ -174,13 +178,14 @@ std::string FormatStatusText(const pb::StatusReply& status) {
   const pb::ShardCounters& counters = status.counters();
   std::string text = fmt::format(
       "cluster {:016x}: {}, {}; balancer {}\ncontroller: leader {}, replicas {}\n"
-      "{}{} splits, {} migrations, {} merges; longest write pause {:.1f} ms\n\n{}\n{}",
+      "{}{} splits, {} migrations, {} merges; longest write pause {:.1f} ms\n{}\n{}\n{}{}",
       status.cluster_id(), status.serving() ? "serving" : "NOT SERVING",
       status.settled() ? "settled" : "not settled", status.balancer_enabled() ? "on" : "off",
       FormatLeader(status.controller()), FormatReplicas(status.controller()),
       status.partial_counters() ? "partial totals: at least " : "", counters.splits(),
       counters.migrations(), counters.merges(), GetMaxWritePauseMs(counters),
-      FormatNodeTable(status), FormatShardTable(status));
+      DescribeFeatureVersion(status), FormatNodeTable(status), FormatShardTable(status),
+      FormatClientTable(status.versions()));
   const auto node = std::ranges::find(status.nodes(), pb::NODE_STATE_UP, &pb::NodeStatus::state);
   if (node != status.nodes().end()) {
     text += fmt::format("\ndashboard, on the host of node {}: {}\n", node->id(),
@@ -286,6 +291,7 @@ Status RunStatus(Session& session, const StatusArguments& arguments) {
   };
   const bool is_in_time = WaitUntil(is_final, session.GetTimeout(kSettlingTimeout), 500ms);
   RIDGEWAY_RETURN_IF_ERROR(status.status());
+  FetchMissingVersions(session, *status);
   RIDGEWAY_RETURN_IF_ERROR(AddCredentialsWarning(session, *status));
   RIDGEWAY_RETURN_IF_ERROR(
       session.PrintResult(FormatStatusJson(*status), FormatStatusText(*status)));
