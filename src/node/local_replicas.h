@@ -54,6 +54,7 @@ class LocalReplicas final : private raft::Host::Handler {
   // Summed over all replicas that this process has had.
   ReplicaMetrics GetTotalMetrics() const;
 
+  uint32_t GetFeatureVersion() const override { return dependencies_.map.GetFeatureVersion(); }
   uint64_t memory_limit_bytes() const { return dependencies_.options.memory_limit_bytes; }
 
   // Publishes `local_budget`, and renews the budget in each replica's context.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kForwardedConnectionId = UINT64_MAX;
 constexpr size_t kMaxOriginCount = 1024;
+constexpr char kVersionPrefix = 0;  // The number of a shard never starts with it.
 
 // Forwarded frames bypass the leader's receive queue, so each follower limits their rate.
 constexpr Duration kBudgetInterval = 100ms;
@@ -74,6 +75,10 @@ bool WriteForwarder::TryForwardFrame(ShardId shard, const ClientOrigin& origin,
   if (origins_.size() == kMaxOriginCount) origins_.erase(origins_.begin());
   origins_.emplace(origin_id, origin);
   std::string header;
+  if (const uint8_t version = origin.GetForwardedVersion(replicas_.GetFeatureVersion());
+      version > kOldestFeatureVersion) {
+    header = {kVersionPrefix, static_cast<char>(version)};
+  }
   AppendVarint(shard, header);
   AppendFixed(origin_id, header);
   AppendBytes(principal, header);
@@ -95,6 +100,11 @@ bool WriteForwarder::TryChargeBudget(size_t message_bytes) {
 void WriteForwarder::HandleWrites(NodeId follower, const Address& follower_address,
                                   std::string_view message) {
   ByteReader reader(message);
+  uint8_t client_version = kOldestFeatureVersion;
+  if (message.starts_with(kVersionPrefix)) {
+    reader.ReadFixed<char>();
+    client_version = reader.ReadFixed<uint8_t>();
+  }
   Replica* replica =
       replicas_.FindReplica(static_cast<ShardId>(reader.ReadBoundedVarint(kMaxShard)));
   const ReplyRoute route{follower, reader.ReadFixed<uint64_t>()};
@@ -103,7 +113,8 @@ void WriteForwarder::HandleWrites(NodeId follower, const Address& follower_addre
   ClientOrigin origin{.address = follower_address,
                       .connection_id = kForwardedConnectionId,
                       .principal = principal.get(),
-                      .principal_owner = principal};
+                      .principal_owner = principal,
+                      .feature_version = client_version};
   std::memcpy(origin.session.data(), &route, sizeof(route));
   replica->HandleFrame(origin, reader.remaining(), loop_.Now());
 }

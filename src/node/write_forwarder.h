@@ -25,6 +25,7 @@ class WriteForwarder final : public ClientPort {
   bool TryForwardFrame(ShardId shard, const ClientOrigin& origin, std::string_view frame);
 
   // For PeerChannel::kForwardedWrites: the shard, an origin id, the principal and the frame.
+  // A zero byte and the client's feature version precede them if that is above 5.
   void HandleWrites(NodeId follower, const Address& follower_address, std::string_view message);
 
   // For PeerChannel::kForwardedReplies: the origin id and the frame.

@@ -6,6 +6,7 @@
 namespace ridgeway {
 namespace {
 
+// The two highest bits must stay unused: release 0.2.0 logs them, and ignores them.
 enum AttributeFlag : uint8_t {
   kHasSize = 1,
   kHasMtime = 2,
@@ -14,13 +15,14 @@ enum AttributeFlag : uint8_t {
   kKeepsMtime = 16,
   kReplaces = 32,
 };
-enum ReadFlag : uint8_t { kAllowsRelay = 1, kHasHotShardDigest = 2 };
+enum ReadFlag : uint8_t { kAllowsRelay = 1, kHasHotShardDigest = 2, kHasReadExtensions = 4 };
 enum WriteFlag : uint8_t {
   kObeysFences = 1,
   kRequiresDirectory = 2,
   kHasSourceVersion = 4,
   kMovesToTrash = 8,
-  kAllowsForwarding = 16
+  kAllowsForwarding = 16,
+  kHasWriteExtensions = 32,
 };
 enum ReplyFlag : uint8_t {
   kKeepsSendInterval = 1,
@@ -32,6 +34,8 @@ enum ReplyFlag : uint8_t {
   kHasSendInterval = 64,
   kHasReadPlans = 128,
 };
+
+constexpr uint8_t kHasReplyExtensions = 128;  // In the byte of the disposition.
 
 constexpr size_t kMaxLocationBytes = 5 + kMaxVarintBytes;
 
@@ -57,6 +61,29 @@ void DecodeLocations(ByteReader& reader, std::vector<Location>& locations) {
     location.server = static_cast<uint32_t>(reader.ReadBoundedVarint(UINT32_MAX));
     location.object = reader.ReadVarint();
   }
+}
+
+uint32_t ReadVarint32(ByteReader& reader) {
+  return static_cast<uint32_t>(reader.ReadBoundedVarint(UINT32_MAX));
+}
+
+void AppendExtensions(const Extensions& extensions, std::string& frame) {
+  AppendVarint(extensions.flags, frame);
+  AppendBytes(extensions.fields, frame);
+}
+
+// Without a flag, a request would pass as one of version 5, in an encoding that this version lacks.
+Extensions DecodeExtensions(ByteReader& reader) {
+  const Extensions extensions{ReadVarint32(reader), reader.ReadBytes()};
+  if (extensions.flags == 0) reader.Fail();
+  return extensions;
+}
+
+// A client of version 5 drops the rest of a frame at an unknown code. No client retries after
+// permission_denied, so a later code that allows a retry needs a case of its own.
+ErrorCode GetDecodableError(ErrorCode error, uint8_t client_version) {
+  constexpr ErrorCode kLastErrorOfVersion5 = ErrorCode::kQuotaExceeded;
+  return error > kLastErrorOfVersion5 && client_version <= 5 ? ErrorCode::kPermissionDenied : error;
 }
 
 void AppendAttributes(const Request& request, std::string& frame) {
@@ -89,8 +116,10 @@ void DecodeAttributes(ByteReader& reader, Request& request) {
 void AppendReadHeader(const Request& request, std::string& frame) {
   const bool has_digest = request.hot_shard_digest != HotShardDigest();
   frame.push_back(static_cast<char>((request.allows_relay ? kAllowsRelay : 0) |
-                                    (has_digest ? kHasHotShardDigest : 0)));
+                                    (has_digest ? kHasHotShardDigest : 0) |
+                                    (request.extensions.flags != 0 ? kHasReadExtensions : 0)));
   if (has_digest) AppendFixed(request.hot_shard_digest, frame);
+  if (request.extensions.flags != 0) AppendExtensions(request.extensions, frame);
 }
 
 void DecodeReadHeader(ByteReader& reader, Request& request) {
@@ -98,6 +127,7 @@ void DecodeReadHeader(ByteReader& reader, Request& request) {
   request.allows_relay = (flags & kAllowsRelay) != 0;
   request.hot_shard_digest =
       (flags & kHasHotShardDigest) ? reader.ReadFixed<HotShardDigest>() : HotShardDigest();
+  request.extensions = (flags & kHasReadExtensions) ? DecodeExtensions(reader) : Extensions();
 }
 
 void AppendWriteHeader(const Request& request, std::string& frame) {
@@ -112,9 +142,11 @@ void AppendWriteHeader(const Request& request, std::string& frame) {
                    (request.requires_directory ? kRequiresDirectory : 0) |
                    (has_source_version ? kHasSourceVersion : 0) |
                    (request.moves_to_trash ? kMovesToTrash : 0) |
-                   (request.allows_relay ? kAllowsForwarding : 0),
+                   (request.allows_relay ? kAllowsForwarding : 0) |
+                   (request.extensions.flags != 0 ? kHasWriteExtensions : 0),
                frame);
   if (has_source_version) AppendVarint(*request.if_version, frame);
+  if (request.extensions.flags != 0) AppendExtensions(request.extensions, frame);
 }
 
 void DecodeWriteHeader(ByteReader& reader, Request& request) {
@@ -123,8 +155,9 @@ void DecodeWriteHeader(ByteReader& reader, Request& request) {
   id.sequence = reader.ReadVarint();
   id.lowest_sequence = id.sequence - reader.ReadBoundedVarint(id.sequence);
   id.issued_at_us = reader.ReadFixed<int64_t>();
-  const uint64_t flags = reader.ReadBoundedVarint(
-      kObeysFences | kRequiresDirectory | kHasSourceVersion | kMovesToTrash | kAllowsForwarding);
+  const uint64_t flags =
+      reader.ReadBoundedVarint(kObeysFences | kRequiresDirectory | kHasSourceVersion |
+                               kMovesToTrash | kAllowsForwarding | kHasWriteExtensions);
   request.allows_relay = (flags & kAllowsForwarding) != 0;
   id.obeys_fences = (flags & kObeysFences) != 0;
   request.requires_directory = (flags & kRequiresDirectory) != 0;
@@ -132,10 +165,7 @@ void DecodeWriteHeader(ByteReader& reader, Request& request) {
       (flags & kMovesToTrash) != 0 && request.operation == Operation::kRemoveTree;
   request.if_version =
       (flags & kHasSourceVersion) ? std::optional(reader.ReadVarint()) : std::nullopt;
-}
-
-uint32_t ReadVarint32(ByteReader& reader) {
-  return static_cast<uint32_t>(reader.ReadBoundedVarint(UINT32_MAX));
+  request.extensions = (flags & kHasWriteExtensions) ? DecodeExtensions(reader) : Extensions();
 }
 
 }  // namespace
@@ -219,11 +249,12 @@ bool DecodeRequest(ByteReader& reader, Request& request) {
   return false;
 }
 
-void AppendReply(const Reply& reply, std::string& frame) {
+void AppendReply(const Reply& reply, std::string& frame, uint8_t client_version) {
   char header[kMaxVarintBytes + 3];
   char* end = EncodeVarint(reply.request_id, header);
-  *end++ = static_cast<char>(reply.disposition);
-  *end++ = static_cast<char>(reply.error);
+  *end++ = static_cast<char>(static_cast<uint8_t>(reply.disposition) |
+                             (reply.extensions.flags != 0 ? kHasReplyExtensions : 0));
+  *end++ = static_cast<char>(GetDecodableError(reply.error, client_version));
   *end++ = static_cast<char>(
       (reply.retry_after_us != 0 ? kHasRetryAfter : 0) | (reply.entry.empty() ? 0 : kHasEntry) |
       (reply.routes.empty() ? 0 : kHasRoutes) | (reply.payload.empty() ? 0 : kHasPayload) |
@@ -232,6 +263,7 @@ void AppendReply(const Reply& reply, std::string& frame) {
       (reply.keeps_send_interval ? kKeepsSendInterval : 0) |
       (reply.read_plans.empty() ? 0 : kHasReadPlans));
   frame.append(header, end - header);
+  if (reply.extensions.flags != 0) AppendExtensions(reply.extensions, frame);
   if (reply.retry_after_us != 0) AppendVarint(reply.retry_after_us, frame);
   if (reply.send_interval_us != 0) {
     AppendVarint(reply.send_interval_us, frame);
@@ -248,9 +280,11 @@ void AppendReply(const Reply& reply, std::string& frame) {
 
 bool DecodeReply(ByteReader& reader, Reply& reply) {
   reply.request_id = reader.ReadVarint();
-  reply.disposition = reader.ReadFixed<Disposition>();
+  const auto disposition = reader.ReadFixed<uint8_t>();
+  reply.disposition = static_cast<Disposition>(disposition & ~kHasReplyExtensions);
   reply.error = reader.ReadFixed<ErrorCode>();
   const auto flags = reader.ReadFixed<uint8_t>();
+  reply.extensions = (disposition & kHasReplyExtensions) ? DecodeExtensions(reader) : Extensions();
   reply.retry_after_us = (flags & kHasRetryAfter) ? ReadVarint32(reader) : 0;
   reply.send_interval_us = (flags & kHasSendInterval) ? ReadVarint32(reader) : 0;
   reply.send_interval_lifetime_ms = (flags & kHasSendInterval) ? ReadVarint32(reader) : 0;
@@ -268,7 +302,7 @@ bool DecodeReply(ByteReader& reader, Reply& reply) {
 void AppendEntry(const Entry& entry, std::string& output, uint64_t version_base) {
   const size_t max_bytes = 5 * kMaxVarintBytes + entry.locations.size() * kMaxLocationBytes;
   AppendEncoded(max_bytes, output, [&](char* end) {
-    *end++ = static_cast<char>(entry.type);
+    *end++ = static_cast<char>(entry.type == EntryType::kDirectory ? entry.type : EntryType::kFile);
     std::memcpy(end, &entry.mtime_ns, sizeof(entry.mtime_ns));
     end = EncodeVarint(entry.id, end + sizeof(entry.mtime_ns));
     end = EncodeVarint(version_base + entry.version, EncodeVarint(entry.size, end));

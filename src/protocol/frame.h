@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/coding.h"
+#include "base/feature_version.h"
 #include "base/ids.h"
 #include "base/name_hash.h"
 #include "ridgeway/entry.h"
@@ -119,6 +120,16 @@ enum class WalkFilter : uint8_t {
 // A hash for each bucket of a HotShardTable, or 0 for an empty bucket.
 using HotShardDigest = std::array<uint16_t, 8>;
 
+// The parts of a request or a reply that feature version 5 lacks. Without any, the encoding is that
+// of version 5. A reply has only those for which its request asked.
+struct Extensions {
+  uint32_t flags = 0;       // One bit for each extension.
+  std::string_view fields;  // The fields of those that have any, in the order of their bits.
+};
+
+// A node refuses a request with any other flag, and ends at a logged one.
+inline constexpr uint32_t kKnownExtensionFlags = 0;
+
 // Views point into the frame, or into the caller's strings.
 struct Request {
   Operation operation = Operation::kLookup;
@@ -161,6 +172,8 @@ struct Request {
   uint32_t server = 0;
 
   std::string_view payload;  // kControl.
+
+  Extensions extensions;  // Reads and writes.
 };
 
 enum class Disposition : uint8_t {
@@ -204,12 +217,16 @@ struct Reply {
   std::string_view feed_routes;
 
   std::string_view read_plans;  // For HotShardTable::MergePlans.
+
+  Extensions extensions;
 };
 
 // A request and an entry are stored too: in log entries, the retry table and migration effects.
 void AppendRequest(const Request& request, std::string& frame);
-void AppendReply(const Reply& reply, std::string& frame);
+// Replaces an error code that a client of `client_version` cannot decode with one that it can.
+void AppendReply(const Reply& reply, std::string& frame, uint8_t client_version = kFeatureVersion);
 // Encodes `entry.version` plus `version_base`, which a reply needs (namespace/entry_version.h).
+// Version 5 knows two entry types, so any other is encoded as a file, and needs an extension.
 void AppendEntry(const Entry& entry, std::string& output, uint64_t version_base = 0);
 
 // Each overwrites the fields that its input has, reuses the capacity of its output, and returns

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/feature_version.h"
 #include "base/ids.h"
 #include "base/memory_budget.h"
 #include "raft/core/group_metadata.h"
@@ -49,6 +50,9 @@ class Host {
 
     // The result of Group::GetLeader or Group::GetMembership has changed.
     virtual void OnGroupChanged(GroupId id) = 0;
+
+    // The host stores and sends nothing of a later version. Must not call the host or a group.
+    virtual uint32_t GetFeatureVersion() const { return kFeatureVersion; }
 
     // A write or a sync failed, or another process has superseded this one. The process must exit
     // without serving anything further.

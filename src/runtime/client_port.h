@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <memory>
 #include <string_view>
 
 #include "base/address.h"
+#include "base/feature_version.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "runtime/principal.h"
@@ -19,6 +21,12 @@ struct ClientOrigin {
   const Principal* principal = nullptr;         // Lives as long as this origin.
   std::array<uint8_t, 64> session{};            // Private to the ClientPort.
   std::shared_ptr<const void> principal_owner;  // Null if the ClientPort never frees `principal`.
+  uint8_t feature_version = kOldestFeatureVersion;  // The newest that the client supports.
+
+  // The version to pass to another node with a frame. That node may know none above the cluster's.
+  uint8_t GetForwardedVersion(uint32_t cluster_version) const {
+    return static_cast<uint8_t>(std::min<uint32_t>(feature_version, cluster_version));
+  }
 
   bool operator==(const ClientOrigin&) const = default;
 };

@@ -6,7 +6,7 @@ namespace ridgeway {
 
 void SendReply(ClientPort& port, const ClientOrigin& origin, const Reply& reply) {
   std::string frame;
-  AppendReply(reply, frame);
+  AppendReply(reply, frame, origin.feature_version);
   port.Send(origin, frame);
 }
 
@@ -18,7 +18,7 @@ void ReplyToEachRequest(ClientPort& port, const ClientOrigin& origin, std::strin
   while (!reader.empty() && DecodeRequest(reader, request)) {
     const size_t previous_size = replies.size();
     reply.request_id = request.request_id;
-    AppendReply(reply, replies);
+    AppendReply(reply, replies, origin.feature_version);
     if (previous_size > 0 && replies.size() > kMaxDatagramFrameBytes) {
       port.Send(origin, std::string_view(replies).substr(0, previous_size));
       replies.erase(0, previous_size);

@@ -15,14 +15,17 @@ class BatchReplyPort final : public ClientPort {
     NodeId relay;
     ShardId shard;
     uint64_t batch_id;
-    uint64_t is_scan;
+    BatchKind kind;
+    std::array<uint8_t, 6> padding{};  // Origins are compared by their bytes.
   };
 
   BatchReplyPort(ClientPort& port, PeerMessenger& messenger) : port_(port), messenger_(messenger) {}
 
   // The origin may read every path: the relay has checked its clients' grants.
   ClientOrigin CreateOrigin(const BatchSource& source, const Address& relay_address) const {
-    ClientOrigin origin{.address = relay_address, .principal = &relay_principal_};
+    ClientOrigin origin{.address = relay_address,
+                        .principal = &relay_principal_,
+                        .feature_version = source.kind.client_version};
     std::memcpy(origin.session.data(), &source, sizeof(source));
     return origin;
   }
@@ -30,12 +33,12 @@ class BatchReplyPort final : public ClientPort {
   void Send(const ClientOrigin& origin, std::string_view frame) override {
     if (origin.principal != &relay_principal_) return port_.Send(origin, frame);
     BatchSource source{};
-    std::memcpy(&source, origin.session.data(), sizeof(source));
+    std::memcpy(static_cast<void*>(&source), origin.session.data(), sizeof(source));
     // Pages must not delay heartbeats.
     SendHotReadMessage(messenger_, source.relay,
-                       source.is_scan != 0 ? PeerPriority::kBulk : PeerPriority::kDatagram,
-                       HotReadMessage::kBatchReply, {source.shard, source.batch_id, source.is_scan},
-                       frame);
+                       source.kind.is_scan ? PeerPriority::kBulk : PeerPriority::kDatagram,
+                       HotReadMessage::kBatchReply,
+                       {source.shard, source.batch_id, source.kind.Encode()}, frame);
   }
 
   void SetHandler(Handler* handler) override { port_.SetHandler(handler); }

@@ -20,16 +20,15 @@ void HotReads::HandleMessage(NodeId sender, const Address& sender_address,
   }
   const auto shard = static_cast<ShardId>(reader.ReadBoundedVarint(kMaxShard));
   const uint64_t batch_id = reader.ReadVarint();
-  const uint64_t is_scan = reader.ReadBoundedVarint(1);
+  const BatchKind kind = BatchKind::Decode(reader);
   const std::string_view frame = reader.remaining();
   if (frame.empty()) return;
   if (type == HotReadMessage::kBatchReply) {
-    return relay_.HandleBatchReply(sender, shard, batch_id, is_scan != 0, frame);
+    return relay_.HandleBatchReply(sender, shard, batch_id, kind, frame);
   }
-  const ClientOrigin origin =
-      port_.CreateOrigin({sender, shard, batch_id, is_scan}, sender_address);
+  const ClientOrigin origin = port_.CreateOrigin({sender, shard, batch_id, kind}, sender_address);
   if (Replica* replica = replicas_.FindReplica(shard))
-    return replica->HandleReadBatch(origin, frame, is_scan != 0);
+    return replica->HandleReadBatch(origin, frame, kind.is_scan);
   ReplyToEachRequest(port_, origin, frame, {.disposition = Disposition::kNotLeader});
 }
 

@@ -22,7 +22,9 @@ bool ReadRelay::HandleFrame(ShardId shard, const ClientOrigin& origin, std::stri
   Status status = DecodeShardRequest(reader, /*is_write=*/false, request);
   if (!status.ok() || !request.allows_relay) return false;
   const TimePoint now = context_.loop.Now();
-  RelayQueue& queue = GetQueue(shard, request.operation != Operation::kLookup);
+  RelayQueue& queue =
+      GetQueue(shard, {request.operation != Operation::kLookup,
+                       origin.GetForwardedVersion(context_.cluster.GetFeatureVersion())});
   const Duration delay = now - arrival + queue.GetBacklogDelay(now);
   admission_.ObserveFrame(frame, now, delay);
   const bool is_shed = queue.GetBacklogDelay(now) > GetMaxReadDelay(request);
@@ -47,15 +49,15 @@ bool ReadRelay::HandleFrame(ShardId shard, const ClientOrigin& origin, std::stri
   }
 }
 
-void ReadRelay::HandleBatchReply(NodeId replica, ShardId shard, uint64_t batch_id, bool is_scan,
+void ReadRelay::HandleBatchReply(NodeId replica, ShardId shard, uint64_t batch_id, BatchKind kind,
                                  std::string_view frame) {
-  const auto queue = queues_.find({shard, is_scan});
+  const auto queue = queues_.find({shard, kind});
   if (queue != queues_.end()) queue->second.HandleReply(replica, batch_id, frame);
 }
 
-RelayQueue& ReadRelay::GetQueue(ShardId shard, bool is_scan) {
+RelayQueue& ReadRelay::GetQueue(ShardId shard, BatchKind kind) {
   if (!sweep_timer_.IsRunning()) ScheduleSweep();
-  return queues_.try_emplace({shard, is_scan}, context_, shard, is_scan).first->second;
+  return queues_.try_emplace({shard, kind}, context_, shard, kind).first->second;
 }
 
 void ReadRelay::ScheduleSweep() {

@@ -22,18 +22,18 @@ class ReadRelay {
   bool HandleFrame(ShardId shard, const ClientOrigin& origin, std::string_view frame,
                    TimePoint arrival);
 
-  void HandleBatchReply(NodeId replica, ShardId shard, uint64_t batch_id, bool is_scan,
+  void HandleBatchReply(NodeId replica, ShardId shard, uint64_t batch_id, BatchKind kind,
                         std::string_view frame);
 
  private:
-  RelayQueue& GetQueue(ShardId shard, bool is_scan);
+  RelayQueue& GetQueue(ShardId shard, BatchKind kind);
   void ScheduleSweep();
 
   ClientPort& port_;
   ReplySender replies_;
   Admission admission_;
   RelayQueue::Context context_;
-  std::map<std::pair<ShardId, bool>, RelayQueue> queues_;
+  std::map<std::pair<ShardId, BatchKind>, RelayQueue> queues_;
   Timer sweep_timer_;
 };
 

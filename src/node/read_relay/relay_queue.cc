@@ -2,7 +2,6 @@
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
-#include "node/read_relay/messages.h"
 
 namespace ridgeway {
 namespace {
@@ -14,13 +13,13 @@ constexpr size_t kMaxDatagramsPerSlice = 16;
 
 }  // namespace
 
-RelayQueue::RelayQueue(Context& context, ShardId shard, bool is_scan)
+RelayQueue::RelayQueue(Context& context, ShardId shard, BatchKind kind)
     : context_(context),
       shard_(shard),
-      is_scan_(is_scan),
+      kind_(kind),
       next_batch_id_(context.loop.GenerateRandom() / 2),
       batch_timer_(context.loop),
-      job_(context.loop.GetScheduler(), is_scan ? WorkClass::kScan : WorkClass::kLookup, shard,
+      job_(context.loop.GetScheduler(), kind.is_scan ? WorkClass::kScan : WorkClass::kLookup, shard,
            [this] { return RunSlice(); }) {}
 
 void RelayQueue::ChangeQueuedBytes(ptrdiff_t change) {
@@ -88,7 +87,7 @@ void RelayQueue::SendBatch() {
   ++context_.metrics.batch_count;
   context_.metrics.batched_request_count += batch.reads.GetRequestCount();
   SendHotReadMessage(context_.messenger, ChooseReplica(), PeerPriority::kDatagram,
-                     HotReadMessage::kBatch, {shard_, batch_id, is_scan_ ? 1U : 0U},
+                     HotReadMessage::kBatch, {shard_, batch_id, kind_.Encode()},
                      batch.reads.frame());
 }
 
@@ -211,7 +210,7 @@ void RelayQueue::AnswerWaiter(const ReadBatch& batch, const ReadBatch::Waiter& w
     reply.routes = routes;
   }
   // The replica's interval describes the queue of its own clients.
-  context_.admission.SetSendInterval(is_scan_ ? Operation::kList : Operation::kLookup, reply);
+  context_.admission.SetSendInterval(kind_.is_scan ? Operation::kList : Operation::kLookup, reply);
   context_.replies.Send(waiter.origin,
                         {.request_id = waiter.request_id,
                          .feed_position = waiter.feed_position,

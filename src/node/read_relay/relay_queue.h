@@ -9,6 +9,7 @@
 #include "base/ring_queue.h"
 #include "node/cluster_map/map_copy.h"
 #include "node/read_relay/hot_read_metrics.h"
+#include "node/read_relay/messages.h"
 #include "node/read_relay/read_batch.h"
 #include "node/rpc/peer_messenger.h"
 #include "shard/serving/admission.h"
@@ -40,7 +41,7 @@ class RelayQueue {
     size_t queued_bytes = 0;
   };
 
-  RelayQueue(Context& context, ShardId shard, bool is_scan);
+  RelayQueue(Context& context, ShardId shard, BatchKind kind);
 
   bool IsFull() const;
 
@@ -93,7 +94,7 @@ class RelayQueue {
 
   Context& context_;
   const ShardId shard_;
-  const bool is_scan_;
+  const BatchKind kind_;
   size_t queued_bytes_ = 0;
 
   std::unique_ptr<Batch> open_batch_;

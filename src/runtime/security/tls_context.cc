@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <openssl/err.h>
 
+#include <charconv>
+
 #include "base/check.h"
 #include "base/feature_version.h"
 #include "runtime/security/identity.h"
@@ -132,15 +134,18 @@ Result<RemoteParty> AuthorizeRemoteParty(const SSL& session) {
   }
   Result<Identity> identity = ReadIdentityExtension(*certificate);
   if (!identity.ok()) return identity.status();
-  const bool is_peer =
-      std::string_view(reinterpret_cast<const char*>(name), name_size).starts_with(kPeerProtocol);
+  const std::string_view protocol(reinterpret_cast<const char*>(name), name_size);
+  const bool is_peer = protocol.starts_with(kPeerProtocol);
+  const std::string_view version_text = protocol.substr(protocol.find('/') + 1);
+  uint8_t feature_version = kOldestFeatureVersion;
+  std::from_chars(version_text.begin(), version_text.end(), feature_version);
   if ((is_peer || SSL_is_server(&session) == 0) && identity->principal.role != Role::kNode) {
     return Status(ErrorCode::kPermissionDenied,
                   fmt::format("the credentials of {} do not have the node role",
                               QuoteText(identity->principal.name)));
   }
   return RemoteParty{*std::move(identity),
-                     is_peer ? StreamProtocol::kPeer : StreamProtocol::kClient};
+                     is_peer ? StreamProtocol::kPeer : StreamProtocol::kClient, feature_version};
 }
 
 std::optional<std::string> DescribeAuthenticationFailure(const SSL& session) {

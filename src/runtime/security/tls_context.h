@@ -53,6 +53,7 @@ class TlsContext {
 struct RemoteParty {
   Identity identity;
   StreamProtocol protocol = StreamProtocol::kClient;
+  uint8_t feature_version = 0;  // The newest that both ends support.
 };
 
 // Call it after the handshake. Fails unless the other end has the role for its part: a server and

@@ -34,7 +34,7 @@ std::string& ReplySender::GetFrame(const ClientOrigin& origin, size_t reply_byte
 void ReplySender::EncodeReply(const ClientOrigin& origin, const Request& request, Reply& reply,
                               std::string& output) {
   reply.request_id = request.request_id;
-  if (!output.empty()) return AppendReply(reply, output);
+  if (!output.empty()) return AppendReply(reply, output, origin.feature_version);
   if (const RouteFeed& feed = cluster_.GetRouteFeed(); feed.HasChanges(request.feed_position)) {
     feed_routes_.clear();
     reply.feed_position =
@@ -53,7 +53,7 @@ void ReplySender::EncodeReply(const ClientOrigin& origin, const Request& request
     plan_budget_.ChargeBytes(read_plans_.size());
     reply.read_plans = read_plans_;
   }
-  AppendReply(reply, output);
+  AppendReply(reply, output, origin.feature_version);
 }
 
 void ReplySender::Flush() {

@@ -48,6 +48,12 @@ Status DecodeShardRequest(ByteReader& reader, bool is_write, Request& request) {
 }
 
 Status CheckRequest(const Principal& principal, const Request& request) {
+  if (const uint32_t unknown_flags = request.extensions.flags & ~kKnownExtensionFlags) {
+    return MakeArgumentError(
+        "the request has the extension flags {:#x}, which feature version {} lacks; upgrade the "
+        "nodes",
+        unknown_flags, kFeatureVersion);
+  }
   std::optional access = IsWrite(request.operation) ? Access::kWrite : Access::kRead;
   bool names_trash = IsTrashPath(request.path);
   if (names_trash && IsTrashListing(request)) access.reset();  // The grants filter its result.

@@ -36,7 +36,10 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
   while (count < kGroupSize && !reader.empty()) {
     Write& write = writes_[count++];
     write.encoded = reader.remaining();
-    if (!DecodeRequest(reader, write.request)) return {};
+    if (!DecodeRequest(reader, write.request) ||
+        (write.request.extensions.flags & ~kKnownExtensionFlags) != 0) {
+      return {};
+    }
     write.encoded.remove_suffix(reader.remaining().size());
     state.retries.PrefetchBucket(write.request.write_id.client);
     write.destination =

@@ -36,6 +36,12 @@ class FeatureVersionTest : public ClusterFixture {
     cluster_->StartNode(index);
   }
 
+  void SetHold(bool is_held) {
+    pb::ControlRequest request;
+    request.mutable_set_upgrade_hold()->set_is_held(is_held);
+    ASSERT_TRUE(cluster_->Control(request).ok());
+  }
+
   void ExpectExit(const std::string& advice) {
     const std::vector<Status>& errors = cluster_->GetFatalErrors();
     ++expected_exit_count_;
@@ -68,6 +74,45 @@ TEST_P(FeatureVersionTest, WaitsForANodeThatIsDownAndAllowsARollback) {
   RestartNode(1, {});
   cluster_->StartNode(2);
   EXPECT_TRUE(cluster_->WaitUntilSettled());
+}
+
+TEST_P(FeatureVersionTest, HoldAllowsARollbackAfterTheLastNode) {
+  SetHold(true);
+  for (const uint32_t newest : {kNextVersion, uint32_t{kFeatureVersion}, kNextVersion}) {
+    for (size_t index = 0; index < 3; ++index) RestartNode(index, {kFeatureVersion, newest});
+    ASSERT_FALSE(WaitForVersion(kNextVersion, 5s));
+    ExpectFilledDirectory("/a");
+  }
+  SetHold(false);
+  EXPECT_TRUE(WaitForVersion(kNextVersion, 1s));
+}
+
+TEST_P(FeatureVersionTest, NodeThatSkipsAReleaseEnds) {
+  RestartNode(1, {kNextVersion, kNextVersion + 1});
+  ExpectExit("one release at a time");
+  const FeatureVersionRange next_release{kFeatureVersion, kNextVersion};
+  for (uint32_t version = 1; version < kFeatureVersion; ++version) {
+    EXPECT_EQ(next_release.CheckClusterVersion(version).code(), ErrorCode::kVersionMismatch);
+  }
+}
+
+TEST_P(FeatureVersionTest, RequestWithAnUnknownExtensionIsRefusedAndALoggedOneEndsTheNode) {
+  Request request{.path = "/a/0", .extensions = {1U << 31}};
+  for (const Operation operation : {Operation::kLookup, Operation::kDelete}) {
+    request.operation = operation;
+    const Result<ReceivedReply> reply =
+        cluster_->Send(GetLeaderIndex(kFirstShard), kFirstShard, request);
+    ASSERT_TRUE(reply.ok());
+    EXPECT_EQ(reply->error, ErrorCode::kInvalidArgument);
+    EXPECT_THAT(reply->payload, HasSubstr("upgrade the nodes"));
+  }
+  std::string entry;
+  AppendFixed(LogEntryKind::kWriteBatch, entry);
+  WriteBatchHeader().AppendTo(entry);
+  AppendRequest(request, entry);
+  cluster_->GetMachine(1).GetProcess()->GetLoop().Yield(
+      [&] { cluster_->FindMember(1)->replicas().FindReplica(kFirstShard)->Apply(0, entry); });
+  ExpectExit("an entry of a later release");
 }
 
 TEST_P(FeatureVersionTest, RefusesJoinersThatAreTooOldOrTooNew) {

@@ -42,6 +42,7 @@ void DeliverRequest(ClientEndpoint& client, const Address& node, GroupId destina
   Simulator& simulator = sender.GetSimulator();
   if (Process* receiver = simulator.FindProcess(node)) {
     ClientOrigin origin{sender.GetAddress(), is_stream ? client.id + 1 : 0, &client.principal};
+    origin.feature_version = client.feature_version;
     origin.address.port = static_cast<uint16_t>(client.id);
     std::memcpy(origin.session.data(), &client.id, sizeof(client.id));
     receiver->GetClientPort().Receive(destination, origin, std::move(frame));

@@ -45,6 +45,7 @@ struct ClientEndpoint {
   uint64_t id = 0;
   Principal principal;
   ClientTransport::Handler* handler = nullptr;
+  uint8_t feature_version = kFeatureVersion;
 };
 
 // Models the kernel's receive queues, and charges the loop for each frame in either direction.

@@ -12,9 +12,11 @@ Process::Process(Simulator& simulator, const Address& address, Disk& disk,
       disk_(disk),
       loop_(simulator, disk, wall_clock_offset) {}
 
-std::unique_ptr<ClientTransport> Process::CreateClientTransport(Principal principal) {
-  return std::make_unique<SimulatedClientTransport>(
-      simulator_.AddClientEndpoint(*this, std::move(principal)));
+std::unique_ptr<ClientTransport> Process::CreateClientTransport(Principal principal,
+                                                                uint8_t feature_version) {
+  ClientEndpoint& endpoint = simulator_.AddClientEndpoint(*this, std::move(principal));
+  endpoint.feature_version = feature_version;
+  return std::make_unique<SimulatedClientTransport>(endpoint);
 }
 
 void Process::Stop() {

@@ -30,7 +30,8 @@ class Process {
 
   // A process may have any number of them.
   std::unique_ptr<ClientTransport> CreateClientTransport(Principal principal = {"admin",
-                                                                                Role::kAdmin});
+                                                                                Role::kAdmin},
+                                                         uint8_t feature_version = kFeatureVersion);
 
   // Keeps `object` until the crash. Objects are destroyed in reverse order, after the pending
   // tasks.

@@ -13,9 +13,10 @@ constexpr ShardId kShard = 2;
 // Sends each read once, to a node that has no replica of kShard.
 class RelayClient final : private ClientTransport::Handler {
  public:
-  RelayClient(Scenario& test, size_t relay_index, Principal principal = {"admin", Role::kAdmin})
-      : transport_(
-            test.simulator().AddMachine().Start().CreateClientTransport(std::move(principal))),
+  RelayClient(Scenario& test, size_t relay_index, Principal principal = {"admin", Role::kAdmin},
+              uint8_t feature_version = kFeatureVersion)
+      : transport_(test.simulator().AddMachine().Start().CreateClientTransport(std::move(principal),
+                                                                               feature_version)),
         relay_(test.cluster().GetMachine(relay_index).GetAddress()) {
     transport_->SetHandler(this);
   }
@@ -107,6 +108,33 @@ TEST_F(ReadRelayTest, EqualRequestsReachTheReplicaOnce) {
     EXPECT_EQ(std::tie(reply.error, reply.entry, reply.payload),
               std::tie(expected->error, expected->entry, expected->payload));
   }
+}
+
+TEST_F(ReadRelayTest, ClientsOfTwoVersionsShareNoAnswer) {
+  std::set<int> batch_versions;
+  GetNetwork().SetFilter([&](const Message& message) {
+    if (!HasType(message, HotReadMessage::kBatchReply)) return true;
+    std::string_view bytes = message.bytes;
+    ConsumeEnvelope(bytes);
+    ByteReader reader(bytes.substr(1));
+    reader.ReadVarint();  // The shard.
+    reader.ReadVarint();  // The batch id.
+    batch_versions.insert(BatchKind::Decode(reader).client_version);
+    return true;
+  });
+  GetNetwork().GetConditions() = {.min_latency = 1ms, .max_latency = 1ms};
+  RelayClient old_client(test_, relay_index_, {"admin", Role::kAdmin}, kOldestFeatureVersion);
+  // The replica may know no version above the cluster's.
+  RelayClient new_client(test_, relay_index_, {"admin", Role::kAdmin}, kFeatureVersion + 1);
+  for (int count = 0; count < 10; ++count) {
+    old_client.SendRequest({.path = "/hot/file"});
+    new_client.SendRequest({.path = "/hot/file"});
+  }
+  RunFor(50ms);
+  GetNetwork().SetFilter(nullptr);
+  EXPECT_EQ(old_client.replies().size(), 10U);
+  EXPECT_EQ(new_client.replies().size(), 10U);
+  EXPECT_EQ(batch_versions, (std::set<int>{kOldestFeatureVersion, kFeatureVersion}));
 }
 
 TEST_F(ReadRelayTest, ReadAfterDeleteIgnoresTheDelayedReplyToAnEarlierBatch) {

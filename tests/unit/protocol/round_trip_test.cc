@@ -103,6 +103,62 @@ TEST(RoundTripTest, RepliesInOneFrameShareNoFields) {
   EXPECT_TRUE(reader.empty());
 }
 
+TEST(RoundTripTest, RequestExtensions) {
+  for (const Operation operation :
+       {Operation::kLookup, Operation::kWalk, Operation::kCreate, Operation::kRename}) {
+    std::string frame;
+    Request decoded = RoundTrip(
+        {.operation = operation, .path = "/a", .extensions = {1U << 31, "fields"}}, frame);
+    EXPECT_EQ(decoded.extensions.flags, 1U << 31);
+    EXPECT_EQ(decoded.extensions.fields, "fields");
+
+    std::string plain_frame;
+    AppendRequest({.operation = operation, .path = "/a"}, plain_frame);
+    ByteReader reader(plain_frame);
+    ASSERT_TRUE(DecodeRequest(reader, decoded));
+    EXPECT_EQ(decoded.extensions.flags, 0U);
+  }
+}
+
+// A leader would log it, and a follower of version 5 would end.
+TEST(RoundTripTest, ExtensionsWithoutAFlagAreMalformed) {
+  std::string frame;
+  AppendRequest({.operation = Operation::kDelete, .path = "/a", .extensions = {1}}, frame);
+  frame[frame.size() - 2] = 0;
+  ByteReader reader(frame);
+  Request decoded;
+  EXPECT_FALSE(DecodeRequest(reader, decoded));
+}
+
+TEST(RoundTripTest, ReplyExtensions) {
+  std::string frame;
+  AppendReply({.disposition = Disposition::kRefused, .entry = "entry", .extensions = {3, "fields"}},
+              frame);
+  AppendReply({}, frame);
+  ByteReader reader(frame);
+  Reply decoded;
+  ASSERT_TRUE(DecodeReply(reader, decoded));
+  EXPECT_EQ(std::tuple(decoded.disposition, decoded.entry, decoded.extensions.flags,
+                       decoded.extensions.fields),
+            std::tuple(Disposition::kRefused, "entry", 3, "fields"));
+  ASSERT_TRUE(DecodeReply(reader, decoded));
+  EXPECT_EQ(decoded.extensions.flags, 0U);
+}
+
+TEST(RoundTripTest, ClientOfVersion5GetsNoLaterErrorCodeOrEntryType) {
+  constexpr uint8_t kLaterErrorCode = 16;
+  std::string entry_bytes;
+  AppendEntry({.type = static_cast<EntryType>(2)}, entry_bytes);
+  EXPECT_EQ(static_cast<EntryType>(entry_bytes[0]), EntryType::kFile);
+  const auto encode_error = [](uint8_t client_version) {
+    std::string frame;
+    AppendReply({.error = static_cast<ErrorCode>(kLaterErrorCode)}, frame, client_version);
+    return static_cast<ErrorCode>(frame.at(2));
+  };
+  EXPECT_EQ(encode_error(5), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(encode_error(6), static_cast<ErrorCode>(kLaterErrorCode));
+}
+
 TEST(RoundTripTest, PageItems) {
   const Entry entry{1, EntryType::kFile, UINT64_MAX, -2, 3, {{4, 5}}};
   std::string page;

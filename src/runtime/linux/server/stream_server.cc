@@ -44,7 +44,9 @@ void StreamServer::AdoptConnection(std::unique_ptr<TlsConnection> tls,
   }
   const uint64_t id = next_connection_id_++;
   Connection& connection = connections_.try_emplace(id, *this, credential).first->second;
-  connection.origin = {.address = tls->GetRemoteAddress(), .connection_id = id};
+  connection.origin = {.address = tls->GetRemoteAddress(),
+                       .connection_id = id,
+                       .feature_version = tls->GetRemoteParty().feature_version};
   credential.AttachTo(connection.origin);
   connection.last_use_time = loop_.Now();
   connection.tls = std::move(tls);
