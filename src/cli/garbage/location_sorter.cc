@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <cstring>
 #include <queue>
 
 #include "base/check.h"
@@ -53,10 +54,10 @@ Status LocationSorter::RefillRun(Run& run) const {
   run.next_index = 0;
   run.keys.resize(std::min(kKeysPerRead, (run.end_offset - run.next_offset) / sizeof(Key)));
   if (run.keys.empty()) return {};
-  const std::span buffer(reinterpret_cast<char*>(run.keys.data()), run.keys.size() * sizeof(Key));
-  RIDGEWAY_ASSIGN_OR_RETURN(byte_count,
-                            ReadFully(file_.get(), run.next_offset, buffer, file_path_));
-  if (byte_count < buffer.size()) return Status(ErrorCode::kIoError, file_path_ + " is truncated");
+  const size_t byte_count = run.keys.size() * sizeof(Key);
+  RIDGEWAY_ASSIGN_OR_RETURN(bytes, ReadFully(file_.get(), run.next_offset, byte_count, file_path_));
+  if (bytes.size() < byte_count) return Status(ErrorCode::kIoError, file_path_ + " is truncated");
+  std::memcpy(run.keys.data(), bytes.data(), byte_count);
   run.next_offset += byte_count;
   return {};
 }
