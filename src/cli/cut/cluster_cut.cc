@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "cli/environment.h"
+#include "cli/node_client.h"
 #include "client/control.h"
 #include "protocol/message_parts.h"
 
@@ -166,15 +167,11 @@ void ClusterCut::AddShard(const pb::StatusReply& status, const pb::GroupStatus& 
                         [&](const Replica& candidate) { return candidate.node != group.leader(); });
 }
 
-// A client that has one seed and sends only control requests never contacts another node.
 Status ClusterCut::Connect(const pb::StatusReply& status, NodeId node_id, ClientConfig config) {
   if (clients_.contains(node_id)) return Status();
   const auto node = std::ranges::find(status.nodes(), node_id, &pb::NodeStatus::id);
-  if (node == status.nodes().end() || node->state() == pb::NODE_STATE_DOWN) {
-    return Status(ErrorCode::kUnavailable, "the node is down");
-  }
-  config.seeds = {node->address()};
-  RIDGEWAY_ASSIGN_OR_RETURN(client, AsyncClient::Open(*context_, config));
+  const pb::NodeStatus known = node == status.nodes().end() ? pb::NodeStatus() : *node;
+  RIDGEWAY_ASSIGN_OR_RETURN(client, ConnectToNode(*context_, known, std::move(config)));
   clients_[node_id] = std::move(client);
   return Status();
 }
