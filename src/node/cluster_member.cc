@@ -73,12 +73,12 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
                  reporter_.ReportSoon();
                }),
       report_relay_(runtime.loop, messenger_, caller_, copy_),
-      reporter_(id(),
-                {runtime.loop, options, copy_.map(), report_relay_, replicas_, monitor_, relay_}),
+      reporter_(id(), {runtime.loop, options, copy_.map(), report_relay_, replicas_, monitor_,
+                       relay_, scrubber_}),
       collector_(runtime.loop, messenger_, router_, caller_, copy_.map()),
       control_service_(runtime.loop,
                        {runtime.client_port, copy_, caller_, admin_events_, executor_, collector_,
-                        replicas_, group_reformer_, identity_.cluster().id()}),
+                        replicas_, group_reformer_, scrubber_, identity_.cluster().id()}),
       stop_timer_(runtime.loop) {}
 
 ControllerContext ClusterMember::CreateControllerContext() {
@@ -130,11 +130,16 @@ LocalReplicas::Dependencies ClusterMember::CreateReplicaDependencies() {
 Status ClusterMember::Start(const ClusterMap& stored_map) {
   if (stored_map.version() > 0) {
     copy_.InstallSnapshot(stored_map);
+    writer_.OnMapLoaded();
     AdoptRecords(stored_map.CreateSnapshotWithoutRoutes());
   }
   if (Status status = replicas_.Open(messenger_, EncodeLogOwner(identity_)); !status.ok()) {
     return status;
   }
+  scrubber_ = std::make_unique<Scrubber>(runtime_, options_.scrub_interval, messenger_,
+                                         replicas_.host(), writer_);
+  scrubber_ = std::make_unique<Scrubber>(runtime_, options_.scrub_interval, messenger_,
+                                         replicas_.host(), writer_);
   if (identity_.has_initial_settings() && stored_map.version() == 0) {
     replicas_.host().BootstrapGroup(kControllerGroup, {id()}, {});
   }
@@ -254,6 +259,10 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
     duplicate_detector_.HandleProbe(sender, message.duplicate_probe());
   } else if (message.has_duplicate_probe_reply()) {
     duplicate_detector_.HandleProbeReply(sender, message);
+  } else if (message.has_digest_query()) {
+    scrubber_->comparer().HandleQuery(sender, message.digest_query());
+  } else if (message.has_digest_answer()) {
+    scrubber_->comparer().HandleAnswer(sender, message.digest_answer());
   } else if (message.has_relayed()) {
     HandleRelayedMessage(message.relayed());
   }
@@ -431,6 +440,9 @@ NodeMetrics ClusterMember::GetMetrics() const {
                       .retained_log_bytes = log.GetRetainedBytes(),
                       .unsynced_log_age = log.GetUnsyncedAge(),
                       .log_commit_latency = log.GetCommitLatency(),
+                      .disk_damage = scrubber_->DescribeDamage(),
+                      .repaired_file_count = scrubber_->GetRepairCount(),
+                      .scrub_age = scrubber_->GetPassAge(),
                       .requests = replicas_.GetTotalMetrics(),
                       .hot_reads = hot_reads_.GetMetrics()};
   for (const raft::GroupStatus& status : replicas_.host().GetGroupStatuses()) {

@@ -20,6 +20,7 @@
 #include "node/rpc/connection_warmer.h"
 #include "node/rpc/datagram_monitor.h"
 #include "node/rpc/peer_messenger.h"
+#include "node/scrub/scrubber.h"
 #include "node/write_forwarder.h"
 
 namespace ridgeway {
@@ -99,6 +100,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   LocalReplicas replicas_;
   DuplicateDetector duplicate_detector_{runtime_.loop, options_, messenger_, replicas_,
                                         admin_events_};
+  std::unique_ptr<Scrubber> scrubber_;  // Set by Start.
   CallServer call_server_;
   LoadMonitor monitor_;
   ReportRelay report_relay_;

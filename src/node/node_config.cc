@@ -84,6 +84,9 @@ Status ReadKey(std::string_view key, const toml::node& value, NodeConfig& config
   if (key == "replace_after_seconds") {
     return ReadInteger(key, value, 2, 30 * 86'400, config.replace_after_seconds);
   }
+  if (key == "scrub_interval_seconds") {
+    return ReadInteger(key, value, 1, 43'200, config.scrub_interval_seconds);
+  }
   if (key == "balancer_cost_factor") return {};  // Of earlier releases. The balancer measures it.
   if (key == "balancer_write_capacity") {
     return ReadInteger(key, value, 100, 10'000'000, config.balancer_write_capacity);

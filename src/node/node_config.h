@@ -50,6 +50,9 @@ struct NodeConfig {
   // How long a node stays down before the controller replaces its replicas.
   uint32_t replace_after_seconds = 20;
 
+  // How often the node reads its files back.
+  uint32_t scrub_interval_seconds = 3600;
+
   uint32_t balancer_write_capacity = 0;  // See BalancerOptions::write_capacity.
 
   // Above 10,000 requests/s the node polls its sockets at this interval. 0 wakes it for each

@@ -45,7 +45,8 @@ struct NodeOptions {
   uint64_t max_retry_bytes = 1 << 30;    // Of the retry tables of all replicas together.
   size_t max_warm_connection_count = 0;  // See ConnectionWarmer.
   Duration replacement_delay = 20s;
-  size_t relay_fan_out = 16;  // At least 2, and the same on all nodes. See RelayTree.
+  Duration scrub_interval = 1h;  // See Scrubber.
+  size_t relay_fan_out = 16;     // At least 2, and the same on all nodes. See RelayTree.
   // For tests: the frames a second above which a node has a hot shard. 0: from measured load.
   double hot_read_rate = 0;
   raft::Options raft;

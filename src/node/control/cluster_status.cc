@@ -11,6 +11,7 @@
 #include "base/path.h"
 #include "controller/balancer/options.h"
 #include "controller/placement_input.h"
+#include "protocol/disk_damage.h"
 #include "protocol/garbage_messages.h"
 #include "raft/copy_advice.h"
 #include "runtime/cluster_time.h"
@@ -65,8 +66,8 @@ class StatusBuilder {
     status_.set_serving(map_.GetRouteVersion(kFirstShard) > 0 && leaderless_shards_.empty() &&
                         offline_shards_.empty());
     status_.set_settled(status_.serving() && status_.controller_available() && !is_moving_ &&
-                        !has_lagging_replica_ && HasControllerMap() && down_nodes_.empty() &&
-                        map_.GetShardCount() >= active_node_count_ &&
+                        !has_lagging_replica_ && !HasDamagedFile() && HasControllerMap() &&
+                        down_nodes_.empty() && map_.GetShardCount() >= active_node_count_ &&
                         min_voter_count_ >=
                             std::min<size_t>(map_.settings().replica_count(), active_node_count_));
     AddWarnings();
@@ -135,6 +136,12 @@ class StatusBuilder {
         has_lagging_replica_ = true;
       }
     }
+  }
+
+  bool HasDamagedFile() const {
+    return absl::c_any_of(node_reports_, [](const auto& item) {
+      return item.second->disk_damage().damaged_file_count() > 0;
+    });
   }
 
   bool HasControllerMap() const {
@@ -217,6 +224,7 @@ class StatusBuilder {
         "(set failure_domain to the machine's name)",
         {colocated_nodes_.begin(), colocated_nodes_.end()});
     AddRollbackWarnings();
+    AddDamageWarnings();
     AddListWarning("shards without a leader", leaderless_shards_);
     AddListWarning("shards that are offline until `ridgeway admin recover-shard` completes",
                    offline_shards_);
@@ -263,6 +271,24 @@ class StatusBuilder {
     }
     AddListWarning("nodes that served from a rolled-back disk, so acknowledged writes may be lost",
                    resumed_nodes);
+  }
+
+  void AddDamageWarnings() {
+    size_t warning_count = 0;
+    std::vector<NodeId> unlisted_nodes;
+    std::vector<NodeId> repaired_nodes;
+    for (const auto& [id, report] : node_reports_) {
+      if (report->disk_damage().has_recent_repair()) repaired_nodes.push_back(id);
+      const std::vector<std::string> messages = DescribeDiskDamage(id, report->disk_damage());
+      if (!messages.empty() && ++warning_count > kMaxListedIdCount) {
+        unlisted_nodes.push_back(id);
+      } else {
+        status_.mutable_warnings()->Add(messages.begin(), messages.end());
+      }
+    }
+    AddListWarning("further nodes with damaged files or states", unlisted_nodes);
+    AddListWarning("nodes that have repaired damaged files in the last 24 hours; check their disks",
+                   repaired_nodes);
   }
 
   void AddGarbageWarnings() {

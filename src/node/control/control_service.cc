@@ -226,6 +226,9 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
       return done(pb::ControlReply());
     case pb::ControlRequest::kCut:
       return ReadCut(request.cut(), std::move(done));
+    case pb::ControlRequest::kScrub:
+      return WrapReply(&pb::ControlReply::mutable_scrub,
+                       std::move(done))(dependencies_.scrubber->HandleRequest(request.scrub()));
     case pb::ControlRequest::kProbeReplica:
       return done(dependencies_.reformer.ProbeReplica(request.probe_replica()));
     case pb::ControlRequest::kReformGroup:

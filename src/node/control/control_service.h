@@ -12,6 +12,7 @@
 #include "node/local_replicas.h"
 #include "node/reporting/event_sender.h"
 #include "node/reporting/report_collector.h"
+#include "node/scrub/scrubber.h"
 #include "protocol/control.pb.h"
 #include "runtime/client_port.h"
 #include "runtime/paced_queue.h"
@@ -31,6 +32,7 @@ class ControlService {
     ReportCollector& collector;
     const LocalReplicas& replicas;
     GroupReformer& reformer;
+    const std::unique_ptr<Scrubber>& scrubber;
     uint64_t cluster_id = 0;
   };
 

@@ -82,6 +82,13 @@ void AddNodeMetrics(const NodeMetrics& node, MetricList& list) {
            "The age of the oldest log write that is not durable.");
   list.AddHistogram("log_sync_seconds", node.log_commit_latency,
                     "Time to write and sync one batch of the log.");
+  list.Add("damaged_files", node.disk_damage.damaged_file_count(),
+           "Damaged files that await their repair.");
+  list.Add("repaired_files_total", node.repaired_file_count, "Damaged files that were repaired.");
+  list.Add("mismatched_replicas", node.disk_damage.mismatched_groups_size(),
+           "Replicas whose states were found to differ from their peers'.");
+  list.Add("scrub_age_seconds", ToSeconds(node.scrub_age),
+           "The time within which every file was read back from the disk.");
   list.AddHistogram("lookup_latency_seconds", node.requests.lookup_latency,
                     "Time from arrival to reply, for a sample of the lookups.");
   list.AddHistogram("write_latency_seconds", node.requests.write_latency,

@@ -33,6 +33,9 @@ struct NodeMetrics {
   uint64_t retained_log_bytes = 0;
   Duration unsynced_log_age{};
   LatencyHistogram log_commit_latency;
+  pb::DiskDamage disk_damage;
+  uint64_t repaired_file_count = 0;
+  Duration scrub_age{};
   ReplicaMetrics requests;  // Summed over all replicas, removed ones included.
   HotReadMetrics hot_reads;
   std::vector<Group> groups;

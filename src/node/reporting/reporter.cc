@@ -122,6 +122,8 @@ pb::NodeReport Reporter::CreateReport() const {
   report.mutable_process()->set_newest_feature_version(
       dependencies_.options.feature_versions.newest);
   *report.mutable_load() = dependencies_.monitor.load();
+  *report.mutable_disk_damage() = dependencies_.scrubber->DescribeDamage();
+  if (report.disk_damage().ByteSizeLong() == 0) report.clear_disk_damage();
   report.set_stopping(is_stopping_);
   report.set_splits_hot_directories(splits_hot_directories_);
   for (const auto& [id, member] : dependencies_.replicas.members()) {

@@ -8,6 +8,7 @@
 #include "node/reporting/controller_contact.h"
 #include "node/reporting/load_monitor.h"
 #include "node/reporting/report_relay.h"
+#include "node/scrub/scrubber.h"
 
 namespace ridgeway {
 
@@ -24,6 +25,7 @@ class Reporter {
     LocalReplicas& replicas;
     const LoadMonitor& monitor;
     MapRelay& map_relay;
+    const std::unique_ptr<Scrubber>& scrubber;
   };
 
   Reporter(NodeId local_node, const Dependencies& dependencies)

@@ -18,12 +18,13 @@ class SnapshotVerifier {
   Result<bool> VerifyNextBlocks();
 
  private:
-  Result<std::unique_ptr<SnapshotReader>> OpenReader() const;
+  Status OpenReader();
 
   FileSystem& file_system_;
   GroupId group_;
   LogIndex min_index_;
   std::unique_ptr<SnapshotReader> reader_;
+  FileIdentity identity_;  // Of the file of `reader_`.
 };
 
 }  // namespace ridgeway::raft

@@ -95,6 +95,7 @@ class LinuxFile final : public File {
                  std::max(attributes.stx_dio_offset_align, attributes.stx_dio_mem_align) <=
                      kDirectIoAlignment &&
                  fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0;
+    if (!is_direct_) posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
     is_locked_ = is_direct_ && closer_ != nullptr && IsLogSegment(path_) &&
                  LockFile(descriptor_, F_OFD_SETLK, F_RDLCK);
   }
