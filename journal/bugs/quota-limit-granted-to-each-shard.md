@@ -48,6 +48,8 @@ a part of it, before the next sum shows the gap.
   `quota_exceeded`.
 - **A sum that lacks a migrating partition gives too large a share.** Polls carry none until the gap has lasted 0.7 s.
 - **A quota on one partition has no restriction.** A directory could migrate out of it up to 250 ms before the first poll. The start of the migration now adds one.
+- **The share needs the version gate, although this release never logs it.** The first commit sent it at any version. A reader of that commit, a model, saw that a leader of
+  0.2.0 copies the whole answer into its log, unknown fields included (`FeatureVersion5SendsNoShare`).
 
 ## What remains
 

@@ -1,6 +1,6 @@
 #include "shard/quota/quota_monitor.h"
 
-#include "namespace/quota.h"
+#include "shard/state/quota_ceiling.h"
 
 namespace ridgeway {
 namespace {
@@ -14,13 +14,17 @@ constexpr size_t kPollsPerSlice = 8;
 // Above this, no quota starts to search all shards.
 constexpr size_t kMaxPendingPollCount = 4096;
 
-pb::QuotaRestriction MakeRestriction(const QuotaAggregator& aggregator,
+pb::QuotaRestriction MakeRestriction(const ShardState& state, const QuotaAggregator& aggregator,
                                      const Partition& partition) {
   pb::QuotaRestriction restriction = aggregator.restriction();
   restriction.clear_limits();
   if (HasLimit(aggregator.limits()) && !HoldsWholeSubtree(partition)) {
     *restriction.mutable_limits() = aggregator.limits();
-    if (const auto share = aggregator.ComputeShare()) share->CopyTo(*restriction.mutable_share());
+    const std::optional<Usage> share = aggregator.ComputeShare();
+    // A leader of an earlier release would copy the share into its log.
+    if (share && state.feature_version >= kQuotaCeilingFeatureVersion) {
+      share->CopyTo(*restriction.mutable_share());
+    }
   }
   return restriction;
 }
@@ -59,7 +63,7 @@ const QuotaMonitor::QuotaPointer& QuotaMonitor::TrackQuota(const Partition& part
 }
 
 pb::QuotaRestriction QuotaMonitor::GetRestriction(const Partition& partition) {
-  return MakeRestriction(TrackQuota(partition)->aggregator, partition);
+  return MakeRestriction(context_.state, TrackQuota(partition)->aggregator, partition);
 }
 
 void QuotaMonitor::StartRounds() {
@@ -169,7 +173,7 @@ void QuotaMonitor::SendPoll(const QuotaPointer& quota, const Partition& partitio
   pb::ShardRequest request;
   request.mutable_quota_poll()->set_path(partition.prefix);
   *request.mutable_quota_poll()->mutable_restriction() =
-      MakeRestriction(quota->aggregator, partition);
+      MakeRestriction(context_.state, quota->aggregator, partition);
   request.mutable_quota_poll()->set_pauses_transfers(
       quota->aggregator.NeedsTransferPause(/*has_reader=*/!quota->readers.empty()));
   request.mutable_quota_poll()->set_base_checksum(quota->aggregator.GetBaseChecksum(shard));

@@ -231,6 +231,19 @@ class QuotaCeilingGateTest : public QuotaCeilingTest {
         }) {}
 };
 
+// A shard of release 0.2.0 logs the restriction that it gets, with any unknown field.
+TEST_F(QuotaCeilingGateTest, FeatureVersion5SendsNoShare) {
+  int poll_count = 0;
+  test_.BlockRequests([&](ShardId, const pb::ShardRequest& request) {
+    poll_count += request.has_quota_poll() ? 1 : 0;
+    EXPECT_FALSE(request.quota_poll().restriction().has_share());
+    return false;
+  });
+  FillAndSetQuota(0);
+  test_.UnblockCalls();
+  EXPECT_GT(poll_count, 0);
+}
+
 TEST_F(QuotaCeilingGateTest, FeatureVersion5StoresNoNewField) {
   SetQuota("/team", {.entry_count = 10});
   SilenceQuotas();
