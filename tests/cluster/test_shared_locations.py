@@ -116,6 +116,23 @@ def test_backup_with_shared_locations_restores_suspended(create_cluster, tmp_pat
     assert drain_garbage(target, client) == [5]
 
 
+def test_suspension_that_is_ended_during_the_restore_returns(create_cluster, tmp_path):
+    source, client = create_source(create_cluster, file_count=100_000)
+    create_files(client, "/removed", [4])
+    client.remove_tree("/removed")
+    source.run("backup", tmp_path / "backup")
+    target = create_cluster(node_count=1)
+    process = signal_after_first_file(
+        target, ridgeway.Client(target.config_path, timeout=60),
+        ["restore", tmp_path / "backup", "--threads=1", "--timeout=60"], signal.SIGSTOP)
+    try:
+        target.run("garbage", "resume", "shared-locations")
+    finally:
+        process.send_signal(signal.SIGCONT)
+    assert process.wait() == 0
+    assert get_queue_state(target) == (True, ["shared-locations"])
+
+
 def test_new_shard_inherits_the_suspension(create_cluster, tmp_path):
     source, client = create_source(create_cluster)
     client.create("/link", locations=[(7, 3)])

@@ -105,6 +105,7 @@ Status RunRecover(Session& session, const RecoverArguments& arguments) {
   RecoveryResult result;
   for (const pb::ReformGroupRequest& request : requests) {
     result.revoked_nodes.insert(request.lost_nodes().begin(), request.lost_nodes().end());
+    result.is_controller_recovered |= request.group() == kControllerGroup;
   }
   RIDGEWAY_RETURN_IF_ERROR(cluster->RetryUntilAvailable(
       [&] { return ListUnavailableShards(*cluster, arguments.groups, result); }, kElectionTimeout));
@@ -116,7 +117,7 @@ Status RunRecover(Session& session, const RecoverArguments& arguments) {
     return MakeArgumentError("shard {} has a leader, so it needs no recovery",
                              fmt::join(arguments.groups, ", "));
   }
-  if (arguments.groups.contains(kControllerGroup)) {
+  if (arguments.groups.contains(kControllerGroup) && !result.is_controller_recovered) {
     RIDGEWAY_ASSIGN_OR_RETURN(is_recovered, WasControllerRecovered(*cluster));
     result.is_controller_recovered = is_recovered;
   }

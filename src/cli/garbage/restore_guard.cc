@@ -137,6 +137,10 @@ Status RestoreGuard::GuardSharedLocations(bool adds_owners,
   }
   RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session_, kSharingSuspension));
   Status status = restore_entries();
+  // 'garbage resume' may have ended the suspension before the copies existed.
+  if (Status suspension = SuspendGarbageDelivery(session_, kSharingSuspension); status.ok()) {
+    status = std::move(suspension);
+  }
   // After a failure, a create that got no reply could still add an owner.
   WarnIfStillSuspended(kSharingSuspension,
                        status.ok() ? EndSharingSuspension(session_)
