@@ -21,6 +21,8 @@ void AppendPageItem(const PageItem& item, std::string& page) {
   }
 }
 
+void AppendCurrentReply(const Reply& reply, std::string& frame) { AppendReply(reply, frame); }
+
 template <typename Item, auto kDecode, auto kAppend>
 bool Reencode(std::string_view input, std::string& output) {
   Item item;
@@ -78,7 +80,8 @@ std::string MakePage() {
 
 const Target kRequestTarget{"Request", MakeRequestFrame,
                             RunCodec<Request, DecodeRequest, AppendRequest>};
-const Target kReplyTarget{"Reply", MakeReplyFrame, RunCodec<Reply, DecodeReply, AppendReply>};
+const Target kReplyTarget{"Reply", MakeReplyFrame,
+                          RunCodec<Reply, DecodeReply, AppendCurrentReply>};
 const Target kPageTarget{"Page", MakePage, RunCodec<PageItem, DecodePageItem, AppendPageItem>};
 
 }  // namespace ridgeway::fuzz
