@@ -63,13 +63,14 @@ def test_delivery_does_not_start_while_a_node_is_down(create_cluster, tmp_path):
     cluster.stop_nodes(3)
     wait_until(lambda: any(node["state"] == "down" for node in cluster.get_status()["nodes"]),
                "a node that is down")
-    assert "admin remove" in cluster.run("garbage", "enable", "--skip-check",
-                                         expected_status=1).stderr
+    assert "admin remove" in cluster.run("garbage", "enable", expected_status=1).stderr
     assert get_queue_state(cluster) == (False, [])
-    assert "garbage resume enable" in cluster.run("restore", tmp_path / "backup").stderr
-    cluster.run("garbage", "resume", "enable", expected_status=1)
-    assert get_queue_state(cluster) == (True, ["enable"])
+    assert "garbage resume first-settings" in cluster.run("restore", tmp_path / "backup").stderr
+    cluster.run("garbage", "resume", "first-settings", expected_status=1)
+    assert get_queue_state(cluster) == (True, ["first-settings"])
     cluster.start()
+    cluster.run("garbage", "disable")
+    cluster.stop_nodes(3)
     cluster.run("garbage", "enable")
     assert get_queue_state(cluster) == (True, [])
 

@@ -79,7 +79,7 @@ Status RunEnable(Session& session, const GarbageArguments& arguments) {
 }
 
 Status RunDisable(Session& session, const GarbageArguments& arguments) {
-  RIDGEWAY_RETURN_IF_ERROR(ConfigureGarbageQueues(session, /*enabled=*/false, std::nullopt));
+  RIDGEWAY_RETURN_IF_ERROR(DisableGarbageQueues(session));
   return RunStatus(session, arguments);
 }
 

@@ -147,15 +147,6 @@ bool HasSuspension(const GarbageReplies& replies, std::string_view reason) {
   });
 }
 
-Status ConfigureGarbageQueues(Session& session, bool enabled, std::optional<uint64_t> delay_s) {
-  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-  pb::GarbageSettings settings = GetNewestSettings(queues);
-  settings.set_version(settings.version() + 1);
-  settings.set_enabled(enabled);
-  settings.set_delay_s(delay_s.value_or(settings.delay_s()));
-  return ReplaceGarbageSettings(session, settings);
-}
-
 Status ReplaceGarbageSettings(Session& session, const pb::GarbageSettings& settings) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
   return SendSettings(session, settings, queues.size());

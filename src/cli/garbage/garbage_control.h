@@ -31,10 +31,7 @@ pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies);
 // Returns true if any shard has it.
 bool HasSuspension(const GarbageReplies& replies, std::string_view reason);
 
-// Without `delay_s`, the delay stays as it is. Checks nothing; see EnableGarbageQueues.
-Status ConfigureGarbageQueues(Session& session, bool enabled, std::optional<uint64_t> delay_s);
-
-// `settings` must have a higher version than the present ones.
+// `settings` must have a higher version than the present ones. See StoreGarbageSettings.
 Status ReplaceGarbageSettings(Session& session, const pb::GarbageSettings& settings);
 
 // A shard delivers nothing while it has any reason. It keeps its reasons across restarts.

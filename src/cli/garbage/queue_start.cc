@@ -74,27 +74,52 @@ bool IsEnabledOnAllShards(const GarbageReplies& queues) {
          });
 }
 
+bool MayLackSettings(const GarbageReplies& queues) {
+  return GetNewestSettings(queues).version() == 0 || HasSuspension(queues, kStartSuspension);
+}
+
+Status ConfigureQueues(Session& session, bool enabled, std::optional<uint64_t> delay_s) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  pb::GarbageSettings settings = GetNewestSettings(queues);
+  settings.set_version(settings.version() + 1);
+  settings.set_enabled(enabled);
+  settings.set_delay_s(delay_s.value_or(settings.delay_s()));
+  return StoreGarbageSettings(session, settings);
+}
+
 }  // namespace
 
 Status EnableGarbageQueues(Session& session, std::optional<uint64_t> delay_s, bool skips_search) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-  const bool starts_queue = !IsEnabledOnAllShards(queues);
-  if (starts_queue) {
-    RIDGEWAY_RETURN_IF_ERROR(CheckNoNodeIsDown(session));
-    // The suspension also keeps a restore from creating copies that the search would miss.
-    RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, kStartSuspension));
-    if (Status refusal = skips_search ? Status() : CheckOwnersAreUnique(session); !refusal.ok()) {
-      // The suspension of an interrupted attempt guards the shards that it has enabled.
-      if (GetNewestSettings(queues).enabled()) return refusal;
-      const Status status = ResumeGarbageDelivery(session, kStartSuspension);
-      if (!status.ok()) PrintMessage("warning: " + status.message());
-      return refusal;
-    }
-  }
-  RIDGEWAY_RETURN_IF_ERROR(ConfigureGarbageQueues(session, /*enabled=*/true, delay_s));
-  if (!starts_queue && !HasSuspension(queues, kStartSuspension)) return {};
-  return AddContext("the queue is on, but delivers nothing until you repeat the command",
-                    EndStartSuspension(session));
+  const bool is_off = !IsEnabledOnAllShards(queues);
+  if (is_off && MayLackSettings(queues)) RIDGEWAY_RETURN_IF_ERROR(CheckNoNodeIsDown(session));
+  const bool searches = is_off && !skips_search;
+  if (searches) RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, kSearchSuspension));
+  Status status = searches ? CheckOwnersAreUnique(session) : Status();
+  if (status.ok()) status = ConfigureQueues(session, /*enabled=*/true, delay_s);
+  if (!searches && !HasSuspension(queues, kSearchSuspension)) return status;
+  Status resumption = ResumeGarbageDelivery(session, kSearchSuspension);
+  return status.ok() ? resumption : status;
+}
+
+Status DisableGarbageQueues(Session& session) {
+  return ConfigureQueues(session, /*enabled=*/false, std::nullopt);
+}
+
+Status StoreGarbageSettings(Session& session, const pb::GarbageSettings& settings) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  if (!MayLackSettings(queues)) return ReplaceGarbageSettings(session, settings);
+  RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, kStartSuspension));
+  RIDGEWAY_RETURN_IF_ERROR(ReplaceGarbageSettings(session, settings));
+  WarnIfStillSuspended(kStartSuspension, EndStartSuspension(session));
+  return {};
+}
+
+void WarnIfStillSuspended(std::string_view reason, const Status& resumption) {
+  if (resumption.ok()) return;
+  PrintMessage(
+      fmt::format("warning: no garbage is delivered until 'ridgeway garbage resume {}': {}", reason,
+                  resumption.message()));
 }
 
 Status EndStartSuspension(Session& session) {

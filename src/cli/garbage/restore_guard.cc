@@ -46,13 +46,6 @@ Status CheckSuspensionHasLasted(Session& session, const std::string& reason,
   return {};
 }
 
-void WarnIfStillSuspended(std::string_view reason, const Status& resumption) {
-  if (resumption.ok()) return;
-  PrintMessage(
-      fmt::format("warning: no garbage is delivered until 'ridgeway garbage resume {}': {}", reason,
-                  resumption.message()));
-}
-
 }  // namespace
 
 Status RestoreGuard::CheckBackupIsRestorable() const {
@@ -97,7 +90,7 @@ Status RestoreGuard::ObserveQueues(bool restores_settings) {
     return queue.header().settings().enabled() || queue.header().location_count() > 0 ||
            queue.has_unqueued_trees();
   };
-  may_deliver_ = final_settings_.enabled() || HasSuspension(queues, kStartSuspension) ||
+  may_deliver_ = final_settings_.enabled() || HasSuspension(queues, kSearchSuspension) ||
                  std::ranges::any_of(queues, may_deliver);
   return {};
 }
@@ -105,7 +98,7 @@ Status RestoreGuard::ObserveQueues(bool restores_settings) {
 Status RestoreGuard::CheckQueueHasStayedOff() const {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
   const std::string settings = GetNewestSettings(queues).SerializeAsString();
-  if (!HasSuspension(queues, kStartSuspension) &&
+  if (!HasSuspension(queues, kSearchSuspension) &&
       (settings == initial_settings_.SerializeAsString() ||
        settings == final_settings_.SerializeAsString())) {
     return {};
@@ -153,17 +146,12 @@ Status RestoreGuard::RestoreSettings() const {
   const pb::GarbageSettings old_settings = GetNewestSettings(queues);
   const pb::GarbageSettings settings = GetRestoredSettings(old_settings).value_or(old_settings);
   if (settings.version() == 0) return {};
-  const bool starts_queue =
-      settings.enabled() && (!old_settings.enabled() || HasSuspension(queues, kStartSuspension));
-  if (starts_queue) {
+  if (settings.enabled() && !old_settings.enabled()) {
     PrintMessage(
         "enabling the garbage queue, as in the backup; start a collector for this cluster");
-    RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session_, kStartSuspension));
   }
   // An interrupted attempt may have configured only some shards.
-  RIDGEWAY_RETURN_IF_ERROR(ReplaceGarbageSettings(session_, settings));
-  if (starts_queue) WarnIfStillSuspended(kStartSuspension, EndStartSuspension(session_));
-  return {};
+  return StoreGarbageSettings(session_, settings);
 }
 
 Result<QueueEnds> RestoreGuard::SuspendAndSearchQueues(std::string_view reason_prefix,

@@ -8,8 +8,8 @@ namespace ridgeway {
 // The reason for which a recovery suspends the delivery of garbage. See GarbageQueue::Suspend.
 inline constexpr std::string_view kRecoverySuspension = "recover-shard";
 
-// The queue is being enabled, and a replica may not know that yet.
-inline constexpr std::string_view kStartSuspension = "enable";
+// The queue has got its first settings, and a replica may lack them.
+inline constexpr std::string_view kStartSuspension = "first-settings";
 
 // A restore has left files that share a location.
 inline constexpr std::string_view kSharingSuspension = "shared-locations";
