@@ -107,6 +107,26 @@ groups:
         annotations:
           summary: "Migrations from shard {{ $labels.shard }} hold writes over 1% of the time."
 
+  - name: ridgeway-disks
+    rules:
+      - alert: RidgewayDamageNotRepaired
+        expr: ridgeway_damaged_files > 0 or ridgeway_mismatched_replicas > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot repair a damaged file or replica. Keep it running, and see `ridgeway status`."
+      - alert: RidgewayDamageRepaired
+        expr: >-
+          increase(ridgeway_repaired_files_total[1h]) > 0
+          or (ridgeway_repaired_files_total > 0 unless ridgeway_repaired_files_total offset 1h)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has repaired damaged files. Check its disk."
+      - alert: RidgewayScrubOverdue
+        expr: ridgeway_scrub_age_seconds > 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not read all its files back for {{ $value | humanizeDuration }}."
   - name: ridgeway-capacity
     rules:
       - alert: RidgewayCreatesRefused

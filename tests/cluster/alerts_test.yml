@@ -20,6 +20,22 @@ tests:
       - expr: *critical
         eval_time: 2h
         exp_samples: [{labels: '{alertname="RidgewayNoNodeAnswers"}', value: 1}]
+  # Node a repairs a file at once, node b cannot, and node c has no damage but ends no pass.
+  - interval: 1m
+    input_series:
+      - {series: 'ridgeway_damaged_files{instance="a"}', values: 0 1 0x10}
+      - {series: 'ridgeway_repaired_files_total{instance="a"}', values: 0 0 1x10}
+      - {series: 'ridgeway_damaged_files{instance="b"}', values: 0 1x11}
+      - {series: 'ridgeway_repaired_files_total{instance="b"}', values: 0x12}
+      - {series: 'ridgeway_scrub_age_seconds{instance="b"}', values: 3600+60x12}
+      - {series: 'ridgeway_scrub_age_seconds{instance="c"}', values: 86400+60x12}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{instance!="",alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="RidgewayDamageRepaired",instance="a"}', value: 1}
+          - {labels: '{alertname="RidgewayDamageNotRepaired",instance="b"}', value: 1}
+          - {labels: '{alertname="RidgewayScrubOverdue",instance="c"}', value: 1}
   # In MiB. Node a refuses creates at this size. Node b has the same fraction, but no reserve.
   - interval: 1m
     input_series:

@@ -25,6 +25,7 @@ struct CheckResult {
   AuditReport report;
   size_t shard_count = 0;
   std::vector<ClusterCut::Replica> unchecked_replicas;
+  ScrubReport scrub;
   SharedLocations shared;  // They are the clients' mistakes, and no damage of the cluster.
 };
 
@@ -94,15 +95,15 @@ std::string FormatJson(const CheckResult& result) {
   return fmt::format(
       R"({{"ok": {}, "shard_count": {}, "replica_count": {}, "partition_count": {}, )"
       R"("entry_count": {}, "problems": [{}], "unchecked_replicas": [{}], )"
-      R"("shared_location_count": {}, "shared_locations": [{}]}})",
+      R"("shared_location_count": {}, "shared_locations": [{}], {}}})",
       problems.empty(), result.shard_count, report.replica_count, report.partition_count,
       report.entry_count, fmt::join(problems, ", "), fmt::join(unchecked, ", "),
-      result.shared.count, fmt::join(shared, ", "));
+      result.shared.count, fmt::join(shared, ", "), result.scrub.FormatJsonMembers());
 }
 
 std::string FormatText(const CheckResult& result) {
   const AuditReport& report = result.report;
-  std::string text;
+  std::string text = result.scrub.FormatLines();
   for (const ClusterCut::Replica& replica : result.unchecked_replicas) {
     text += fmt::format("unchecked: shard {} on node {}: {}\n", replica.shard, replica.node,
                         replica.failure.message());
@@ -129,14 +130,17 @@ Result<SharedLocations> FindSharedLocationsIfQueueIsOn(Session& session) {
 }
 
 Status RunCheck(Session& session, const CheckArguments& arguments) {
-  RIDGEWAY_ASSIGN_OR_RETURN(output, CheckCluster(session, arguments.skips_locations));
+  // The files come first, because they can be repaired while a shard has no leader for the cut.
+  RIDGEWAY_ASSIGN_OR_RETURN(scrub, ScrubNodes(session));
+  RIDGEWAY_ASSIGN_OR_RETURN(output,
+                            CheckCluster(session, arguments.skips_locations, std::move(scrub)));
   RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(output.json_text, output.text));
   return output.status;
 }
 
 }  // namespace
 
-Result<CheckOutput> CheckCluster(Session& session, bool skips_locations) {
+Result<CheckOutput> CheckCluster(Session& session, bool skips_locations, ScrubReport scrub) {
   RIDGEWAY_ASSIGN_OR_RETURN(result, AuditNewCut(session));
   if (result.report.problems.empty() && !result.report.orphaned_intents.empty()) {
     GetEnvironment().Sleep(kIntentResolutionDelay);
@@ -154,6 +158,8 @@ Result<CheckOutput> CheckCluster(Session& session, bool skips_locations) {
     RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocationsIfQueueIsOn(session));
     result.shared = std::move(shared);
   }
+  std::ranges::copy(scrub.problems, std::back_inserter(result.report.problems));
+  result.scrub = std::move(scrub);
   const size_t problem_count = result.report.problems.size();
   return CheckOutput{FormatJson(result), FormatText(result),
                      problem_count == 0

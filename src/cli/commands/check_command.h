@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "cli/file_scrub.h"
 #include "cli/session.h"
 
 namespace ridgeway {
@@ -13,7 +14,7 @@ struct CheckOutput {
 };
 
 // Runs `admin check`, and prints nothing. Unless `skips_locations`, it searches for shared
-// locations while the garbage queue is on.
-Result<CheckOutput> CheckCluster(Session& session, bool skips_locations);
+// locations while the garbage queue is on. It reads no disk, but includes `scrub` in its output.
+Result<CheckOutput> CheckCluster(Session& session, bool skips_locations, ScrubReport scrub = {});
 
 }  // namespace ridgeway

@@ -37,10 +37,6 @@ Scrubber::Scrubber(const NodeRuntime& runtime, Duration interval, PeerMessenger&
   SchedulePeriodicPass(interval / kPhaseCount * phase);
 }
 
-Scrubber::~Scrubber() {
-  registry_.SetListener([] {});
-}
-
 pb::ScrubReply Scrubber::HandleRequest(const pb::ScrubRequest& request) {
   auto known = std::ranges::find(requests_, request.id(), &Request::id);
   if (known == requests_.end()) {

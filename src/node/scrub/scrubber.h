@@ -17,7 +17,6 @@ class Scrubber {
   // A pass starts once in each `interval`.
   Scrubber(const NodeRuntime& runtime, Duration interval, PeerMessenger& messenger,
            raft::Host& host, MapWriter& map_writer);
-  ~Scrubber();
 
   StateComparer& comparer() { return comparer_; }
 

@@ -250,7 +250,11 @@ void SegmentPool::Maintain() {
   if (is_busy_) return;
   FileSystem* file_system = &file_system_;
   const auto remove_segment = [&](const Segment& segment) {
-    RunStep([file_system, name = segment.GetName()] { return file_system->Remove(name); });
+    RunStep([file_system, name = segment.GetName(), is_damaged = segment.is_damaged] {
+      RIDGEWAY_RETURN_IF_ERROR(file_system->Remove(name));
+      // A recovery opens the obsolete segments too.
+      return is_damaged ? file_system->SyncDirectory() : Status();
+    });
   };
   if (packer_ != nullptr && packer_->GetPackedSegment().generation < GetOldestGeneration()) {
     RIDGEWAY_COVER("log.packing_cancelled");

@@ -1,0 +1,285 @@
+#include "shard/state/shard_state.h"
+#include "simulation/cluster/cluster_fixture.h"
+#include "storage/node_file_names.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using testing::StartsWith;
+
+constexpr Duration kScrubInterval = 2s;
+
+class ScrubTest : public ClusterFixture {
+ protected:
+  // Each shard gets a snapshot, and later entries in the log.
+  void StartFilledCluster(Duration scrub_interval = 1h, size_t node_count = 3) {
+    StartCluster({.node_count = node_count, .configure_node = [=](size_t, NodeOptions& options) {
+                    options.scrub_interval = scrub_interval;
+                    options.raft.min_snapshot_log_bytes = 4 << 10;
+                    options.log.segment_bytes = 256 << 10;
+                  }});
+    FillAllShards("/a");
+    FillAllShards("/b");
+    ASSERT_TRUE(cluster_->WaitUntilSettled());
+    simulator_.RunFor(2s);  // Empties the entry caches.
+    ASSERT_THAT(ListFiles(0), Contains("snapshot-1"));
+  }
+
+  Disk& GetDisk(size_t index) { return cluster_->GetMachine(index).GetDisk(); }
+  NodeMetrics GetMetrics(size_t index) { return cluster_->FindMember(index)->GetMetrics(); }
+
+  std::vector<std::string> ListFiles(size_t index, std::string_view prefix = {}) {
+    std::vector<std::string> names = *GetDisk(index).ListFiles();
+    std::erase_if(names,
+                  [&](auto& name) { return !IsNodeFileName(name) || !name.starts_with(prefix); });
+    return names;
+  }
+
+  std::unique_ptr<File> OpenFile(size_t index, const std::string& name) {
+    return *GetDisk(index).Open(name, FileSystem::OpenMode::kExisting);
+  }
+
+  // Offset 17 is covered by a checksum in each kind of file.
+  void FlipBits(size_t index, std::string_view prefix = {}) {
+    for (const std::string& name : ListFiles(index, prefix)) {
+      if (*OpenFile(index, name)->GetSize() > 0) GetDisk(index).FlipBit(name, 17);
+    }
+  }
+
+  pb::ScrubReply PollScrub(size_t index) {
+    pb::ControlRequest request;
+    request.mutable_scrub()->set_id(request_id_);
+    const Result<pb::ControlReply> reply = cluster_->ControlAt(index, request);
+    EXPECT_TRUE(reply.ok()) << reply.status().ToString();
+    return reply.ok() ? reply->scrub() : pb::ScrubReply();
+  }
+
+  // Returns the last reply, once the node has no known damage or after `timeout`.
+  pb::ScrubReply ScrubNode(size_t index, Duration timeout = 10s) {
+    ++request_id_;
+    pb::ScrubReply reply = PollScrub(index);
+    for (; timeout > 0s && (!reply.is_complete() || reply.damage().damaged_file_count() > 0);
+         timeout -= 10ms) {
+      simulator_.RunFor(10ms);
+      reply = PollScrub(index);
+    }
+    EXPECT_TRUE(reply.is_complete());
+    return reply;
+  }
+
+  void ExpectRepair(size_t index) {
+    const pb::ScrubReply reply = ScrubNode(index);
+    EXPECT_THAT(reply.damage().damaged_files(), IsEmpty());
+    EXPECT_THAT(reply.damage().mismatched_groups(), IsEmpty());
+    EXPECT_TRUE(reply.damage().has_recent_repair());
+  }
+
+  void RestartNode(size_t index) {
+    cluster_->GetMachine(index).LosePower();
+    cluster_->StartNode(index);
+  }
+
+  void ExpectPowerLossOfAllNodesLosesNothing() {
+    const size_t node_count = cluster_->GetNodeCount();
+    std::vector<NodeId> ids;
+    for (size_t index = 0; index < node_count; ++index) {
+      ids.push_back(GetId(index));
+      cluster_->GetMachine(index).LosePower();
+    }
+    for (size_t index = 0; index < node_count; ++index) {
+      cluster_->StartNode(index);
+      ASSERT_NE(cluster_->FindMember(index), nullptr);
+      EXPECT_EQ(GetId(index), ids[index]);
+    }
+    ExpectFilledDirectory("/a");
+    ExpectFilledDirectory("/b");
+    for (size_t index = 0; index < node_count; ++index) {
+      EXPECT_FALSE(ScrubNode(index).damage().has_recent_repair());
+    }
+  }
+
+  // Keeps one create in flight until `is_writing_` is false.
+  void StartWriter() {
+    const std::string path = "/a/load-" + std::to_string(++write_count_);
+    client_->Create(path, {}, [this, path](const auto& result) {
+      EXPECT_TRUE(result.ok());
+      written_paths_.push_back(path);
+      if (is_writing_) StartWriter();
+    });
+  }
+
+  uint64_t request_id_ = 0;
+  bool is_writing_ = true;
+  size_t write_count_ = 0;
+  std::vector<std::string> written_paths_;
+};
+
+TEST_P(ScrubTest, PeriodicPassRepairsEveryFileOfEveryNode) {
+  StartFilledCluster(kScrubInterval);
+  for (size_t index = 0; index < 3; ++index) FlipBits(index);
+  simulator_.RunFor(3 * kScrubInterval);
+  EXPECT_THAT(GetStatus().warnings(), Contains(HasSubstr("check their disks: 1, 2, 3")));
+  EXPECT_LE(GetMetrics(0).scrub_age, 2 * kScrubInterval);
+  ExpectPowerLossOfAllNodesLosesNothing();
+}
+
+TEST_P(ScrubTest, RepairsRemovedAndTruncatedFiles) {
+  StartFilledCluster();
+  for (const bool removes : {true, false}) {
+    for (size_t index = 0; index < 3; ++index) {
+      for (const std::string& name : ListFiles(index)) {
+        const std::unique_ptr<File> file = OpenFile(index, name);
+        ASSERT_TRUE(
+            (removes ? GetDisk(index).Remove(name) : file->Truncate(*file->GetSize() / 2)).ok());
+      }
+    }
+    for (size_t index = 0; index < 3; ++index) ExpectRepair(index);
+    ExpectPowerLossOfAllNodesLosesNothing();
+  }
+}
+
+TEST_P(ScrubTest, UnreadableSegmentIsRemoved) {
+  StartFilledCluster();
+  const std::string name = ListFiles(0, "log-").front();
+  GetDisk(0).GetConditions().unreadable_names = {name};
+  ExpectRepair(0);
+  simulator_.RunFor(100ms);
+  EXPECT_THAT(ListFiles(0), Not(Contains(name)));
+  ExpectPowerLossOfAllNodesLosesNothing();
+}
+
+TEST_P(ScrubTest, OnlyNodeRepairsItsFiles) {
+  StartFilledCluster(1h, /*node_count=*/1);
+  FlipBits(0);
+  ExpectRepair(0);
+  ExpectPowerLossOfAllNodesLosesNothing();
+}
+
+// The passes overlap the rotation, packing and recycling of segments, and new snapshots.
+TEST_P(ScrubTest, FindsNoDamageInFilesThatAreBeingReplaced) {
+  StartFilledCluster(/*scrub_interval=*/100ms);
+  for (int count = 0; count < 4; ++count) StartWriter();
+  simulator_.RunFor(3s);
+  for (size_t index = 0; index < 3; ++index) EXPECT_LT(GetMetrics(index).scrub_age, 1s);
+  EXPECT_THAT(GetStatus().warnings(), IsEmpty());
+  is_writing_ = false;
+  simulator_.RunFor(1s);
+}
+
+TEST_P(ScrubTest, RepairsUnderWrites) {
+  StartFilledCluster();
+  for (int count = 0; count < 4; ++count) StartWriter();
+  for (int round = 0; round < 2; ++round) {
+    for (size_t index = 0; index < 3; ++index) FlipBits(index);
+    for (size_t index = 0; index < 3; ++index) ExpectRepair(index);
+  }
+  is_writing_ = false;
+  ExpectPowerLossOfAllNodesLosesNothing();
+  for (const std::string& path : std::vector(written_paths_))
+    ASSERT_EQ(Lookup(path), ErrorCode::kOk);
+}
+
+// No snapshot can cover the uncommitted entry, and no peer can confirm the state.
+TEST_P(ScrubTest, NodeWithoutPeersKeepsItsTermAndItsUncommittedEntries) {
+  StartFilledCluster();
+  ASSERT_EQ(Create("/committed"), ErrorCode::kOk);
+  const size_t leader = GetLeaderIndex(kFirstShard);
+  for (size_t offset : {1, 2}) cluster_->GetMachine((leader + offset) % 3).LosePower();
+  client_->Create("/uncommitted", {}, [](const auto&) {});
+  simulator_.RunFor(2s);
+  const raft::GroupStatus before = GetMetrics(leader).groups.at(kFirstShard).raft;
+  ASSERT_GT(before.last_index, before.commit_index);
+
+  FlipBits(leader);
+  ExpectRepair(leader);
+  RestartNode(leader);
+  ASSERT_NE(cluster_->FindMember(leader), nullptr);
+  const raft::GroupStatus after = GetMetrics(leader).groups.at(kFirstShard).raft;
+  EXPECT_EQ(after.last_index, before.last_index);
+  EXPECT_EQ(after.term, before.term);
+  // A disk that counted as a copy would not make a majority with one other node.
+  cluster_->StartNode((leader + 1) % 3);
+  ExpectFilledDirectory("/a");
+}
+
+// A node that restarts with a damaged log joins under a new id, and its peers rebuild it.
+TEST_P(ScrubTest, PowerLossDuringTheRepairOfAllReplicasLosesNothing) {
+  StartFilledCluster();
+  for (const Duration delay : {5ms, 30ms, 120ms, 250ms, 400ms}) {
+    ++request_id_;
+    for (size_t index = 0; index < 3; ++index) {
+      FlipBits(index, "log-");
+      FlipBits(index, "snapshot-");
+      PollScrub(index);
+    }
+    simulator_.RunFor(delay);
+    RestartNode((GetParam() + delay / 1ms) % 3);
+    simulator_.RunFor(1s);
+    ASSERT_TRUE(cluster_->WaitUntilSettled()) << GetStatus().DebugString();
+    ExpectPowerLossOfAllNodesLosesNothing();
+    ASSERT_TRUE(cluster_->WaitUntilSettled());
+  }
+}
+
+TEST_P(ScrubTest, DamageIsReportedUntilTheDiskHasSpaceForTheRepair) {
+  StartFilledCluster();
+  GetDisk(0).GetConditions().capacity_bytes = GetDisk(0).GetUsedBytes() / 100;
+  FlipBits(0);
+  EXPECT_GT(ScrubNode(0, 3s).damage().damaged_file_count(), 0);
+  const pb::StatusReply status = GetStatus();
+  EXPECT_FALSE(status.settled());
+  EXPECT_THAT(status.warnings(), Contains(StartsWith("node 1 has damaged files")));
+  GetDisk(0).GetConditions() = {};
+  ASSERT_TRUE(cluster_->WaitUntilSettled()) << GetStatus().DebugString();
+  ExpectPowerLossOfAllNodesLosesNothing();
+}
+
+TEST_P(ScrubTest, StartRepairsAndReportsASnapshotBeforeTheFirstPass) {
+  StartFilledCluster();
+  FlipBits(0, "snapshot-1");
+  RestartNode(0);
+  ASSERT_TRUE(cluster_->WaitUntilSettled());
+  EXPECT_EQ(GetMetrics(0).repaired_file_count, 1);
+  ExpectPowerLossOfAllNodesLosesNothing();
+}
+
+TEST_P(ScrubTest, StateThatDiffersFromThePeersRepairsNothing) {
+  StartFilledCluster();
+  const size_t follower = (GetLeaderIndex(kFirstShard) + 1) % 3;
+  const Replica& replica = *cluster_->FindMember(follower)->replicas().FindReplica(kFirstShard);
+  pb::ShardCounters& counters = const_cast<ShardState&>(replica.state()).counters;
+  counters.set_merges(counters.merges() ^ 64);
+  FlipBits(follower, "snapshot-1");
+  const pb::DiskDamage damage = ScrubNode(follower, 4s).damage();
+  EXPECT_THAT(damage.mismatched_groups(), testing::ElementsAre(kFirstShard));
+  EXPECT_THAT(damage.damaged_files(), testing::ElementsAre("snapshot-1"));
+  EXPECT_THAT(GetStatus().warnings(), Contains(HasSubstr("differ from their peers'")));
+
+  RestartNode(follower);
+  ASSERT_TRUE(cluster_->WaitUntilSettled());
+  ExpectPowerLossOfAllNodesLosesNothing();
+}
+
+// The replicas are never at one index at the same time.
+TEST_P(ScrubTest, StatesAreComparedUnderWrites) {
+  StartCluster({});
+  FillDirectory("/a");
+  simulator_.RunFor(2s);
+  for (int count = 0; count < 4; ++count) StartWriter();
+  const size_t index = (GetLeaderIndex(kFirstShard) + GetParam()) % 3;
+  const Replica& replica = *cluster_->FindMember(index)->replicas().FindReplica(kFirstShard);
+  const_cast<ShardState&>(replica.state()).counters.set_merges(64);
+  FlipBits(index, "log-");
+  EXPECT_THAT(ScrubNode(index, 4s).damage().mismatched_groups(), testing::ElementsAre(kFirstShard));
+  is_writing_ = false;
+  simulator_.RunFor(1s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ScrubTest, GetTestSeeds());
+
+}  // namespace
+}  // namespace ridgeway::simulation
