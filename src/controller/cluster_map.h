@@ -20,8 +20,9 @@ namespace ridgeway {
 inline constexpr size_t kRouteDeltaBytes = 256 << 10;
 
 // The nodes, the placement of the groups, the routes and the settings, at one version. Two maps of
-// one cluster with the same version are equal. Copies share each shard's routes until those change,
-// so one thread must make, change and destroy them all. Another thread may read a copy.
+// one cluster with the same version and lineage are equal. Copies share each shard's routes until
+// those change, so one thread must make, change and destroy them all. Another thread may read a
+// copy.
 class ClusterMap {
  public:
   struct ShardRoutes {

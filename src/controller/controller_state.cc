@@ -45,6 +45,7 @@ void ApplyRecovery(const pb::ControllerRecovery& recovery, ClusterMap& map) {
   if (recovery.incarnation() > 0) {
     pb::ClusterSettings& settings = *revocations.add_changes()->mutable_settings() = map.settings();
     *settings.add_skipped_ids() = ChooseSkippedIds(map, recovery);
+    settings.clear_lineage();
   }
   map.ApplyDelta(revocations);
 }

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "controller/controller_state.h"
 #include "controller/events.h"
+#include "controller/map_lineage.h"
 
 namespace ridgeway {
 namespace {
@@ -44,6 +45,8 @@ void MapEditor::PutRoutes(pb::RouteDelta routes) {
 }
 
 void MapEditor::PutSettings(pb::ClusterSettings settings) {
+  // A flush may have extended the lineage since the caller read the settings.
+  *settings.mutable_lineage() = map_.settings().lineage();
   *AddChange().mutable_settings() = std::move(settings);
   ApplyLastChange();
 }
@@ -130,13 +133,30 @@ void MapEditor::ScheduleFlush() {
   }
 }
 
+void MapEditor::ExtendLineage() {
+  if (map_.GetFeatureVersion() < kLineageFeatureVersion ||
+      GetMapTerm(map_, proposed_version_) == group_.GetTerm()) {
+    return;
+  }
+  pb::MapTerm term;
+  term.set_term(group_.GetTerm());
+  term.set_first_version(proposed_version_);
+  term.set_wall_time_ms(loop_.GetWallTimeNs() / 1'000'000);
+  pb::MapChange& change = AddChange();
+  AppendToLineage(term, *change.mutable_settings() = map_.settings());
+  map_.ApplyChange(change);
+}
+
 void MapEditor::Flush() {
   flush_timer_.Cancel();
   last_flush_ = loop_.Now();
   // A report of a later release may have optional fields, which would end the replicas in the log.
   batch_.DiscardUnknownFields();
   batch_.set_format_version(kControllerFormatVersion);
-  if (batch_.has_delta()) batch_.mutable_delta()->set_version(++proposed_version_);
+  if (batch_.has_delta()) {
+    batch_.mutable_delta()->set_version(++proposed_version_);
+    ExtendLineage();
+  }
   // A refusal means that the term is over, and this editor with it.
   if (group_.Propose(batch_.SerializeAsString(), raft::ProposalPriority::kPrompt).ok()) {
     proposed_waiters_.push_back(std::move(batch_waiters_));

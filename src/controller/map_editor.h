@@ -56,6 +56,7 @@ class MapEditor {
   void ApplyLastChange();
   bool AdmitEdit(size_t edit_bytes);
   void ScheduleFlush();
+  void ExtendLineage();
   void Flush();
 
   EventLoop& loop_;

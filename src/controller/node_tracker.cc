@@ -8,6 +8,7 @@
 #include "base/coverage.h"
 #include "base/feature_version.h"
 #include "base/path.h"
+#include "controller/forked_group.h"
 #include "controller/placement_input.h"
 
 namespace ridgeway {
@@ -105,7 +106,20 @@ bool NodeTracker::AcceptHeartbeat(NodeId node) {
   return true;
 }
 
-bool NodeTracker::AcceptReport(const pb::NodeReport& report) {
+// The members of a fork may have joined another history of the controller.
+bool NodeTracker::IsFromOtherHistory(const pb::GroupReport& report) const {
+  const ClusterMap& map = editor_.map();
+  const auto is_unknown = [&](NodeId node) { return map.FindNode(node) == nullptr; };
+  return absl::c_any_of(report.observation().voters(), is_unknown) ||
+         absl::c_any_of(report.observation().learners(), is_unknown) ||
+         MayLeadFork(map, report, reports_.FindGroup(report.group()));
+}
+
+bool NodeTracker::AcceptReport(pb::NodeReport report) {
+  auto& groups = *report.mutable_groups();
+  groups.erase(std::remove_if(groups.begin(), groups.end(),
+                              std::bind_front(&NodeTracker::IsFromOtherHistory, this)),
+               groups.end());
   RestoreErasedRecord(report.node());
   const pb::NodeRecord* node = editor_.map().FindNode(report.node());
   if (node == nullptr || node->is_revoked() || IsOvertaken(report)) return false;
@@ -236,7 +250,8 @@ void NodeTracker::RetirePredecessors(const pb::NodeRecord& successor) {
 
 bool NodeTracker::UpdateGroup(const pb::GroupReport& report) {
   const pb::GroupRecord* known = editor_.map().FindGroup(report.group());
-  if (known == nullptr) return false;
+  // A later leader has the routes of an earlier one, unless that leads a fork.
+  if (known == nullptr || report.observation().term() < known->observed().term()) return false;
   if (editor_.map().CanApplyRoutes(report.routes())) {
     if (report.routes().part_count() > 0) RIDGEWAY_COVER("controller.partial_route_delta");
     editor_.PutRoutes(report.routes());

@@ -24,7 +24,7 @@ class NodeTracker {
 
   // Returns true if the report changed a node or a group in the map. Ignores a report that a later
   // one has overtaken.
-  bool AcceptReport(const pb::NodeReport& report);
+  bool AcceptReport(pb::NodeReport report);
 
   // Takes `node` to have repeated its last report. Returns false if that report is not known.
   bool AcceptHeartbeat(NodeId node);
@@ -55,6 +55,7 @@ class NodeTracker {
   void PostponeRemoval(pb::NodeRecord node);
   bool UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& report);
   bool UpdateSpace(const pb::NodeRecord& known, const pb::NodeLoad& load);
+  bool IsFromOtherHistory(const pb::GroupReport& report) const;
   bool UpdateGroup(const pb::GroupReport& report);
   bool HasRunningPredecessor(const pb::NodeReport& report) const;
   void RetirePredecessors(const pb::NodeRecord& successor);

@@ -19,6 +19,7 @@ constexpr Duration kJoinTimeout = 1s;
 constexpr size_t kMaxPendingCallsForJoin = 4096;
 constexpr Duration kEventsTimeout = 500ms;
 constexpr Duration kReportsTimeout = 3s;
+constexpr Duration kForkExitDelay = 200ms;
 constexpr Duration kHandoverTimeout = 500ms;
 
 // After the handover, the node keeps redirecting for this long, so that clients learn the new
@@ -58,7 +59,7 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
                                                      : messenger_.GetCurrentAddress(node);
           }),
       writer_(runtime, copy_.map(), identity_),
-      relay_(runtime.loop, messenger_, copy_, seeds,
+      relay_(runtime.loop, messenger_, copy_, seeds, fork_detector_,
              std::bind_front(&ClusterMember::OnMapChanged, this)),
       router_(messenger_, copy_.relay_tree()),
       caller_(runtime.loop, messenger_, router_, copy_.map()),
@@ -128,6 +129,7 @@ LocalReplicas::Dependencies ClusterMember::CreateReplicaDependencies() {
 }
 
 Status ClusterMember::Start(const ClusterMap& stored_map) {
+  if (identity_.join_token() != 0) messenger_.SetJoinToken(id(), identity_.join_token());
   if (stored_map.version() > 0) {
     copy_.InstallSnapshot(stored_map);
     writer_.OnMapLoaded();
@@ -136,8 +138,6 @@ Status ClusterMember::Start(const ClusterMap& stored_map) {
   if (Status status = replicas_.Open(messenger_, EncodeLogOwner(identity_)); !status.ok()) {
     return status;
   }
-  scrubber_ = std::make_unique<Scrubber>(runtime_, options_.scrub_interval, messenger_,
-                                         replicas_.host(), writer_);
   scrubber_ = std::make_unique<Scrubber>(runtime_, options_.scrub_interval, messenger_,
                                          replicas_.host(), writer_);
   if (identity_.has_initial_settings() && stored_map.version() == 0) {
@@ -208,6 +208,8 @@ void ClusterMember::OnMessage(PeerChannel channel, NodeId sender, const Address&
       return write_forwarder_.HandleReplies(body);
     case PeerChannel::kDatagramMonitor:
       return datagram_monitor_.HandleMessage(sender, body);
+    case PeerChannel::kLineage:
+      return fork_detector_.HandleMessage(body);
     case PeerChannel::kCallRequest:
       return call_server_.HandleRequest(sender, body);
     case PeerChannel::kCallReply:
@@ -318,7 +320,18 @@ void ClusterMember::PublishLabel() const {
   options_.on_label_changed(label);
 }
 
+void ClusterMember::AdoptJoinTokens(const pb::MapDelta& change) {
+  if (copy_.map().GetFeatureVersion() < kJoinTokenFeatureVersion) return;
+  for (const pb::MapChange& record : change.changes()) {
+    if (record.has_node()) messenger_.SetJoinToken(record.node().id(), record.node().join_token());
+    if (!record.has_settings()) continue;  // Those may have raised the version.
+    for (const auto& [node_id, node] : copy_.map().nodes())
+      messenger_.SetJoinToken(node_id, node.join_token());
+  }
+}
+
 void ClusterMember::AdoptRecords(const pb::MapDelta& change) {
+  AdoptJoinTokens(change);
   const auto affects_label = [](const pb::MapChange& record) {
     return record.has_settings() || record.node().is_revoked();
   };
@@ -363,6 +376,16 @@ void ClusterMember::ExitAsRevoked() {
              fmt::format("'admin recover-shard' has revoked node {}; at its next start, it renames "
                          "its files and joins under a new id",
                          id())));
+}
+
+// The mark keeps a supervisor from restarting the fork. The delay lets the last lineages leave.
+void ClusterMember::ExitAsFork() {
+  pb::NodeIdentity identity = identity_;
+  identity.set_is_forked(true);
+  if (const Status status = SaveIdentity(runtime_.file_system, identity); !status.ok()) {
+    spdlog::error("event=fork_not_stored error=[{}]", status.ToString());
+  }
+  stop_timer_.Start(kForkExitDelay, [this] { options_.on_fatal_error(MakeForkError(id())); });
 }
 
 void ClusterMember::OnMapChanged(const pb::MapDelta& change, bool is_snapshot) {

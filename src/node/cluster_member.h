@@ -62,6 +62,9 @@ class ClusterMember final : private PeerMessenger::Handler {
                          std::string_view node_message) override {
     duplicate_detector_.HandleRefusedMessage(peer, refused_address, pinned_address, node_message);
   }
+  void OnJoinTokenMismatch(const Address& sender_address) override {
+    fork_detector_.QueryPeer(sender_address);
+  }
   void HandleNodeMessage(NodeId sender, const pb::NodeMessage& message);
   void HandleRelayedMessage(const pb::RelayedMessage& message);
   void RequestLeaderTransfer(GroupId group, NodeId leader, NodeId target, bool is_direct);
@@ -70,8 +73,10 @@ class ClusterMember final : private PeerMessenger::Handler {
   ControllerContext CreateControllerContext();
   LocalReplicas::Dependencies CreateReplicaDependencies();
   void PublishLabel() const;
+  void AdoptJoinTokens(const pb::MapDelta& change);
   void AdoptRecords(const pb::MapDelta& change);
   void ExitAsRevoked();
+  void ExitAsFork();
   void OnMapChanged(const pb::MapDelta& change, bool is_snapshot);
   void OnGroupChanged(GroupId group);
   std::vector<NodeId> GetReplicaPeers() const;
@@ -88,6 +93,14 @@ class ClusterMember final : private PeerMessenger::Handler {
   ClockSynchronizer clock_;
   MapCopy copy_;
   MapWriter writer_;
+  ForkDetector fork_detector_{
+      runtime_.loop,
+      messenger_,
+      copy_.map(),
+      {.is_controller_leader =
+           [this] { return replicas_.FindLeaderHandler(kControllerGroup) != nullptr; },
+       .record_event = [this](pb::Event event) { admin_events_.RecordEvent(std::move(event)); },
+       .stop_node = [this] { ExitAsFork(); }}};
   MapRelay relay_;
   RouteAnnouncer announcer_{runtime_.loop, messenger_, copy_};
   RelayRouter router_;

@@ -73,7 +73,7 @@ void DuplicateDetector::HandleProbeReply(NodeId sender, const pb::NodeMessage& m
     options_.on_fatal_error(
         Status(ErrorCode::kInvalidArgument,
                fmt::format("node {} already runs at {} with a copy of this data directory; to run "
-                           "both, empty this directory",
+                           "both, move this directory aside",
                            reply.node(), reply.pinned_address())));
   }
 }

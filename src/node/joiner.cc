@@ -72,6 +72,8 @@ void Joiner::HandleMessage(const Address& sender, std::string_view message) {
   pb::NodeIdentity identity;
   identity.set_node(parsed.join_reply().node());
   *identity.mutable_cluster() = parsed.join_reply().cluster();
+  if (parsed.join_reply().feature_version() >= kJoinTokenFeatureVersion)
+    identity.set_join_token(token_);
   auto status = std::make_shared<Status>();
   runtime_.loop.RunInBackground(
       BackgroundExecutor::kLog,

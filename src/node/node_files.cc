@@ -131,7 +131,7 @@ Result<pb::NodeIdentity> LoadOrRestoreIdentity(FileSystem& file_system) {
     return Status(
         ErrorCode::kNotFound,
         fmt::format("the data directory has a log, but no identity ({}); put back the file "
-                    "`identity`, or empty the directory if the other replicas are intact",
+                    "`identity`, or move the directory aside if the other replicas are intact",
                     cause));
   }
   RIDGEWAY_RETURN_IF_ERROR(SaveIdentityUnlessFull(file_system, identity));
@@ -163,6 +163,16 @@ Status SaveClusterMap(FileSystem& file_system, const pb::MapDelta& snapshot) {
   const Status overwritten =
       OverwriteAtomicFile(file_system, kClusterMapFileName, kMapFormatVersion, encode_with_padding);
   return overwritten.code() == ErrorCode::kNotFound ? status : overwritten;
+}
+
+Status MakeForkError(NodeId node) {
+  return MakeArgumentError(
+      "node {} belongs to a fork, which continued from rolled-back disks and conflicts with the "
+      "running cluster. "
+      "Its data directory may have the only copy of acknowledged writes. Move it aside to join "
+      "under a new id, "
+      "or run `ridgewayd --config FILE --accept-copy` to start the fork again",
+      node);
 }
 
 Status QuarantineNodeFiles(FileSystem& file_system) {

@@ -5,6 +5,8 @@ import shutil
 import pytest
 
 from http_pages import fetch_page
+from local_cluster import wait_until
+from node_processes import run_nodes
 
 
 def replace_data_with_copy(cluster, node_number):
@@ -46,3 +48,33 @@ def test_accept_copy_needs_a_stopped_node_with_data(create_cluster):
     shutil.rmtree(node_directory / "data")
     result = cluster.run(*arguments, program="ridgewayd", expected_status=2)
     assert "has no node's files" in result.stderr
+
+
+def test_fork_of_an_accepted_old_copy_stops_and_keeps_its_writes(create_cluster, tmp_path):
+    cluster = create_cluster(1)
+    cluster.stop()
+    data_directory = cluster.get_node_directory(1) / "data"
+    config_arguments = ["--config", cluster.get_node_directory(1) / "node.toml"]
+    shutil.copytree(data_directory, tmp_path / "copy")
+    cluster.node_count = 3
+    cluster.start()
+    cluster.run("create", "/current")
+    cluster.stop()
+
+    shutil.rmtree(data_directory)
+    shutil.copytree(tmp_path / "copy", data_directory)
+    cluster.run(*config_arguments, "--accept-copy", program="ridgewayd")
+    with run_nodes(cluster, 1) as (fork,):
+        cluster.run("create", "/forked", "--timeout", 60)
+        with run_nodes(cluster, 2, 3):
+            assert fork.wait(timeout=60) == 2
+            result = cluster.run(*config_arguments, program="ridgewayd", expected_status=2)
+            assert "belongs to a fork" in result.stderr and "event=started" not in result.stderr
+            cluster.run("lookup", "/current", "--timeout", 60)
+            assert "cluster maps conflict" in str(cluster.get_status()["warnings"])
+            wait_until(lambda: "fork_detected" in cluster.run("admin", "events").stdout,
+                       "the event")
+
+    cluster.run(*config_arguments, "--accept-copy", program="ridgewayd")
+    with run_nodes(cluster, 1):
+        cluster.run("lookup", "/forked", "--timeout", 60)

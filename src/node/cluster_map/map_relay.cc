@@ -46,11 +46,12 @@ std::vector<std::string> ListAbsentAddresses(const ClusterMap& map, const SeedLi
 }  // namespace
 
 MapRelay::MapRelay(EventLoop& loop, PeerMessenger& messenger, MapCopy& copy, SeedList& seeds,
-                   ChangeCallback on_changed)
+                   ForkDetector& fork_detector, ChangeCallback on_changed)
     : loop_(loop),
       messenger_(messenger),
       copy_(copy),
       seeds_(seeds),
+      fork_detector_(fork_detector),
       on_changed_(std::move(on_changed)),
       transfer_(loop, messenger, copy.map()),
       expectation_timer_(loop),
@@ -72,6 +73,7 @@ void MapRelay::AnnounceToAbsentNodes() {
 }
 
 void MapRelay::Publish(const ClusterMap& committed_map, const pb::MapDelta* delta) {
+  if (!fork_detector_.CheckCommittedMap(committed_map)) return;
   const uint64_t previous_version = GetVersion();
   if (delta != nullptr && delta->version() == previous_version + 1) {
     ApplyDelta(*delta);
@@ -82,10 +84,23 @@ void MapRelay::Publish(const ClusterMap& committed_map, const pb::MapDelta* delt
   Forward(previous_version, messenger_.local_node());
 }
 
+bool MapRelay::DetectConflict(NodeId sender, uint64_t version, uint64_t term) {
+  if (!ContradictsLineage(copy_.map(), version, term)) return false;
+  QueryLineage(sender);
+  return true;
+}
+
+void MapRelay::QueryLineage(NodeId peer) {
+  if (const auto address = messenger_.FindAddress(peer)) fork_detector_.QueryPeer(*address);
+}
+
 void MapRelay::HandleUpdate(NodeId sender, const pb::MapUpdate& update) {
+  if (DetectConflict(sender, update.version(), update.term())) return;
   const uint64_t previous_version = GetVersion();
-  for (const pb::MapDelta& delta : update.deltas()) {
-    if (delta.version() == GetVersion() + 1) ApplyDelta(delta);
+  for (int index = 0; index < update.deltas_size(); ++index) {
+    const pb::MapDelta& delta = update.deltas(index);
+    const uint64_t base_term = index < update.base_terms_size() ? update.base_terms(index) : 0;
+    if (delta.version() == GetVersion() + 1 && base_term == GetTerm()) ApplyDelta(delta);
   }
   const bool has_advanced = GetVersion() > previous_version;
   if (has_advanced) Forward(previous_version, messenger_.local_node());
@@ -97,18 +112,22 @@ void MapRelay::HandleUpdate(NodeId sender, const pb::MapUpdate& update) {
 }
 
 void MapRelay::HandleFetch(NodeId sender, const pb::MapFetch& fetch) {
+  if (DetectConflict(sender, fetch.version(), fetch.term())) return;
   if (fetch.version() >= GetVersion()) {
     // `sender` may be the only running node with that version, and absent from this node's map.
     return ExpectVersion(fetch.version(), sender);
   }
   const pb::NodeMessage message = CreateUpdate(fetch.version(), SIZE_MAX);
-  if (message.map_update().deltas().empty()) return transfer_.SendPart(sender, fetch);
+  // The terms differ if the lineage no longer reaches back to the requester's version.
+  if (message.map_update().deltas().empty() || message.map_update().base_terms(0) < fetch.term()) {
+    return transfer_.SendPart(sender, fetch);
+  }
   messenger_.SendNodeMessage(sender, message);
 }
 
 void MapRelay::HandleSnapshotPart(NodeId sender, const pb::MapSnapshotPart& part) {
   std::optional<ClusterMap> snapshot = transfer_.HandlePart(sender, part);
-  if (!snapshot) return;
+  if (!snapshot || !MayDescendFrom(*snapshot, copy_.map())) return;
   const uint64_t previous_version = GetVersion();
   InstallSnapshot(*std::move(snapshot));
   Forward(previous_version, messenger_.local_node());
@@ -163,6 +182,7 @@ void MapRelay::FetchFromAnyNode() {
 pb::NodeMessage MapRelay::CreateFetch() const {
   pb::NodeMessage message;
   message.mutable_map_fetch()->set_version(GetVersion());
+  message.mutable_map_fetch()->set_term(GetTerm());
   return message;
 }
 
@@ -172,6 +192,7 @@ pb::NodeMessage MapRelay::CreateUpdate(uint64_t receiver_version, size_t max_del
   pb::NodeMessage message;
   pb::MapUpdate& update = *message.mutable_map_update();
   update.set_version(GetVersion());
+  update.set_term(GetTerm());
   const uint64_t delta_count = GetVersion() - receiver_version;
   if (delta_count > std::min(history_.size(), max_delta_count)) return message;
   size_t total_bytes = 0;
@@ -179,6 +200,7 @@ pb::NodeMessage MapRelay::CreateUpdate(uint64_t receiver_version, size_t max_del
        delta != history_.end() && total_bytes < kRouteDeltaBytes; ++delta) {
     total_bytes += delta->ByteSizeLong();
     *update.add_deltas() = *delta;
+    update.add_base_terms(GetMapTerm(copy_.map(), delta->version() - 1));
   }
   return message;
 }

@@ -10,6 +10,7 @@
 
 #include "base/path.h"
 #include "controller/balancer/options.h"
+#include "controller/forked_group.h"
 #include "controller/placement_input.h"
 #include "protocol/disk_damage.h"
 #include "protocol/garbage_messages.h"
@@ -43,9 +44,15 @@ const Report* FindReport(const std::map<Id, const Report*>& reports, Id id) {
 class StatusBuilder {
  public:
   StatusBuilder(const ClusterMap& map, const std::vector<pb::NodeReport>& reports) : map_(map) {
+    for (const pb::NodeReport& report : reports) node_reports_[report.node()] = &report;
     for (const pb::NodeReport& report : reports) {
-      node_reports_[report.node()] = &report;
       for (const pb::GroupReport& group : report.groups()) {
+        // Without the index, the reporter may merely have a later map.
+        if (group.term_start_index() != 0 &&
+            MayLeadFork(map, group, FindRecordedLeaderReport(group.group()))) {
+          conflicting_nodes_.insert(report.node());
+          continue;
+        }
         const pb::GroupReport*& known = group_reports_[group.group()];
         if (known == nullptr || known->observation().term() < group.observation().term()) {
           known = &group;
@@ -80,6 +87,15 @@ class StatusBuilder {
     uint32_t leader_count = 0;
     bool has_any_replica = false;  // The controller's counts too.
   };
+
+  const pb::GroupReport* FindRecordedLeaderReport(GroupId id) const {
+    const pb::GroupRecord* record = map_.FindGroup(id);
+    const pb::NodeReport* report =
+        record == nullptr ? nullptr : FindReport(node_reports_, record->observed().leader());
+    if (report == nullptr) return nullptr;
+    const auto found = std::ranges::find(report->groups(), id, &pb::GroupReport::group);
+    return found == report->groups().end() ? nullptr : &*found;
+  }
 
   void AddGroup(const pb::GroupRecord& record) {
     const bool is_shard = record.id() != kControllerGroup;
@@ -224,6 +240,7 @@ class StatusBuilder {
         "(set failure_domain to the machine's name)",
         {colocated_nodes_.begin(), colocated_nodes_.end()});
     AddRollbackWarnings();
+    AddForkWarnings();
     AddDamageWarnings();
     AddListWarning("shards without a leader", leaderless_shards_);
     AddListWarning("shards that are offline until `ridgeway admin recover-shard` completes",
@@ -291,6 +308,25 @@ class StatusBuilder {
                    repaired_nodes);
   }
 
+  void AddForkWarnings() {
+    std::set<std::string> addresses;
+    for (const auto& [id, report] : node_reports_) {
+      const auto& peers = report->replica_problems().conflicting_peers();
+      conflicting_nodes_.insert(peers.begin(), peers.end());
+      addresses.insert(report->conflicting_map_addresses().begin(),
+                       report->conflicting_map_addresses().end());
+    }
+    constexpr std::string_view kAdvice =
+        "they may have the only copy of acknowledged writes, so keep their data directories";
+    AddListWarning(
+        fmt::format("nodes whose logs conflict with those of serving replicas after a rollback; {}",
+                    kAdvice),
+        {conflicting_nodes_.begin(), conflicting_nodes_.end()});
+    AddListWarning<std::string>(
+        fmt::format("nodes whose cluster maps conflict after a rollback; {}", kAdvice),
+        {addresses.begin(), addresses.end()});
+  }
+
   void AddGarbageWarnings() {
     std::vector<ShardId> suspended_shards;
     std::vector<ShardId> backlogged_shards;
@@ -348,7 +384,8 @@ class StatusBuilder {
         "and pass them to `ridgeway admin remove`");
   }
 
-  void AddListWarning(std::string_view subject, const std::vector<uint32_t>& ids) {
+  template <typename Id = uint32_t>
+  void AddListWarning(std::string_view subject, const std::vector<Id>& ids) {
     if (ids.empty()) return;
     const size_t listed_count = std::min(ids.size(), kMaxListedIdCount);
     status_.add_warnings(fmt::format(
@@ -373,6 +410,7 @@ class StatusBuilder {
   std::vector<NodeId> expired_nodes_;
   std::vector<NodeId> expiring_nodes_;
   std::set<NodeId> colocated_nodes_;
+  std::set<NodeId> conflicting_nodes_;
   size_t active_node_count_ = 0;
   size_t min_voter_count_ = SIZE_MAX;
   bool is_moving_ = false;

@@ -29,7 +29,9 @@ Status AcceptDataDirectory(const NodeConfig& config) {
       }));
   loop->StartTimer(kSyncTimeout, [&] { loop->Stop(); });
   loop->Run();
-  return result;
+  if (!result.ok() || !identity.is_forked()) return result;
+  identity.clear_is_forked();
+  return SaveIdentity(*file_system, identity);
 }
 
 }  // namespace ridgeway

@@ -57,7 +57,12 @@ void AddReplicaProblems(const raft::GroupStatus& status, pb::NodeReport& report)
   if (status.is_blocked_as_copy) {
     report.mutable_replica_problems()->add_groups_blocked_as_copy(status.group);
   }
-  if (status.has_diverged) report.mutable_replica_problems()->add_diverged_groups(status.group);
+  if (status.has_diverged) {
+    report.mutable_replica_problems()->add_diverged_groups(status.group);
+  } else {
+    for (const NodeId peer : status.conflicting_peers)
+      report.mutable_replica_problems()->add_conflicting_peers(peer);
+  }
   if (status.has_resumed_from_old_disk) {
     report.mutable_replica_problems()->add_groups_resumed_from_old_disk(status.group);
   }
@@ -151,6 +156,10 @@ pb::NodeReport Reporter::CreateReport() const {
     AddTermStart(dependencies_.map, status, report);
   }
   report.set_map_version(dependencies_.map.version());
+  for (const std::string& address :
+       dependencies_.map_relay.fork_detector().ListConflictingAddresses()) {
+    report.add_conflicting_map_addresses(address);
+  }
   return report;
 }
 
@@ -175,6 +184,8 @@ void Reporter::ScheduleReport() {
 
 pb::ReportBatch Reporter::CreateBatch(bool may_omit_report) {
   pb::NodeReport report = CreateReport();
+  for (const NodeId peer : report.replica_problems().conflicting_peers())
+    dependencies_.map_relay.QueryLineage(peer);
   std::string content = SerializeStableContent(report);
   awaits_routes_ = false;
   for (pb::GroupReport& group : *report.mutable_groups()) {
@@ -228,6 +239,9 @@ void Reporter::SendReport(bool is_direct) {
 }
 
 void Reporter::HandleReply(const pb::ReportReply& reply, bool was_omitted) {
+  // The controller of a fork may have answered. A leader without a delta of its own looks the same.
+  dependencies_.map_relay.DetectConflict(reply.map_holder(), reply.map_version(),
+                                         reply.controller_term());
   // A new leader may have a report that a relay delayed, and that the last one had overtaken.
   const bool is_new_term =
       std::exchange(controller_term_, reply.controller_term()) != reply.controller_term();

@@ -18,7 +18,10 @@ enum class PeerChannel : uint8_t {
   kDatagramMonitor = 9,
   kForwardedWrites = 10,  // For these two, see WriteForwarder.
   kForwardedReplies = 11,
+  kLineage = 12,  // A pb::LineageMessage.
 };
+
+inline constexpr uint32_t kJoinTokenFeatureVersion = 6;
 
 // Precedes every message between nodes. A joining node, which has no identity yet, uses 0 for all
 // three ids. The receiver is kNoNode in a message for whichever node has the address.
@@ -29,6 +32,9 @@ struct PeerEnvelope {
   NodeId receiver = kNoNode;
   // Of the sender's advertised address. A connection may reach the same process at another one.
   uint32_t address_hash = 0;
+  // Of the sender's join token, or 0 if it has none. Two histories of the controller can give one
+  // id to two nodes. Absent before kJoinTokenFeatureVersion.
+  std::optional<uint32_t> token_hash;
 };
 
 void AppendEnvelope(const PeerEnvelope& envelope, std::string& output);

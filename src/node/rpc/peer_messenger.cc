@@ -32,33 +32,55 @@ PeerMessenger::PeerMessenger(EventLoop& loop, PeerNetwork& network, Handler& han
       local_address_hash_(static_cast<uint32_t>(HashName(cluster_id, local_address.ToString()))) {}
 
 void PeerMessenger::SendOnChannel(NodeId peer, PeerPriority priority, PeerChannel channel,
-                                  std::string_view prefix, std::string_view body) {
+                                  std::string_view prefix, std::string_view body,
+                                  bool carries_map) {
   if (peer == local_node_) {
     loop_.Defer(guard_.Wrap([this, channel, message = std::string(prefix).append(body)] {
       handler_.OnMessage(channel, local_node_, local_address_, message);
     }));
   } else if (const auto found = addresses_.find(peer);
              found != addresses_.end() && !found->second.is_revoked) {
-    Transmit(found->second.current, peer, priority, channel, prefix, body);
+    Transmit(found->second.current, peer, priority, channel, prefix, body,
+             carries_map && found->second.may_lack_token_support);
   }
 }
 
 void PeerMessenger::BroadcastNodeMessage(const std::vector<NodeId>& peers,
                                          const pb::NodeMessage& message) {
   const std::string body = message.SerializeAsString();
+  const bool carries_map = message.has_map_update() || message.has_map_snapshot_part();
   for (const NodeId peer : peers)
-    SendOnChannel(peer, ChoosePriority(body), PeerChannel::kNode, {}, body);
+    SendOnChannel(peer, ChoosePriority(body), PeerChannel::kNode, {}, body, carries_map);
 }
 
 void PeerMessenger::SendNodeMessage(const Address& address, const pb::NodeMessage& message) {
   const std::string body = message.SerializeAsString();
-  Transmit(address, kNoNode, ChoosePriority(body), PeerChannel::kNode, {}, body);
+  // A joiner of release 0.2.0 must be able to read its refusal.
+  Transmit(address, kNoNode, ChoosePriority(body), PeerChannel::kNode, {}, body,
+           /*omits_token=*/message.has_join_reply());
+}
+
+void PeerMessenger::SendLineage(const Address& address, const pb::LineageMessage& message) {
+  Transmit(address, kNoNode, PeerPriority::kUrgent, PeerChannel::kLineage, {},
+           message.SerializeAsString());
+}
+
+void PeerMessenger::SetJoinToken(NodeId node, uint64_t token) {
+  const auto hash = static_cast<uint32_t>(token);  // A token is random and odd.
+  if (node != local_node_) {
+    addresses_[node].token_hash = hash;
+  } else if (local_token_hash_.value_or(0) == 0) {  // A map of another history does not change it.
+    local_token_hash_ = hash;
+  }
 }
 
 void PeerMessenger::Transmit(const Address& address, NodeId receiver, PeerPriority priority,
-                             PeerChannel channel, std::string_view prefix, std::string_view body) {
+                             PeerChannel channel, std::string_view prefix, std::string_view body,
+                             bool omits_token) {
   header_.clear();
-  AppendEnvelope({channel, cluster_id_, local_node_, receiver, local_address_hash_}, header_);
+  AppendEnvelope({channel, cluster_id_, local_node_, receiver, local_address_hash_,
+                  omits_token ? std::nullopt : local_token_hash_},
+                 header_);
   header_.append(prefix);
   network_.Send(address, priority, header_, body);
 }
@@ -70,7 +92,8 @@ void PeerMessenger::Receive(const Address& sender_address, std::string_view mess
     return;
   }
   const bool is_for_any_node =
-      envelope->receiver == kNoNode && envelope->channel == PeerChannel::kNode;
+      envelope->receiver == kNoNode &&
+      (envelope->channel == PeerChannel::kNode || envelope->channel == PeerChannel::kLineage);
   if (is_for_any_node && envelope->cluster_id == 0) {
     return handler_.OnMessage(PeerChannel::kNode, kNoNode, sender_address, message);
   }
@@ -82,19 +105,30 @@ void PeerMessenger::Receive(const Address& sender_address, std::string_view mess
     }
   }
   if (envelope->cluster_id != cluster_id_ || envelope->sender == kNoNode ||
-      envelope->sender == local_node_ || (envelope->receiver != local_node_ && !is_for_any_node)) {
+      (envelope->sender == local_node_ && envelope->channel != PeerChannel::kLineage) ||
+      (envelope->receiver != local_node_ && !is_for_any_node)) {
     RIDGEWAY_COVER("node.misaddressed_message");
     ++dropped_message_count_;
     return;
   }
   PeerAddress& sender = addresses_[envelope->sender];
-  if (sender.is_revoked || IsInRevokedRange(envelope->sender)) {
+  const uint32_t token_hash = envelope->token_hash.value_or(0);
+  const bool is_other_node =
+      token_hash != 0 && sender.token_hash != 0 && token_hash != sender.token_hash;
+  if (!is_other_node && (sender.is_revoked || IsInRevokedRange(envelope->sender))) {
     RIDGEWAY_COVER("node.message_of_revoked_node");
     ++dropped_message_count_;
     pb::NodeMessage notice;
     notice.set_revocation_notice(true);
     return Transmit(sender_address, envelope->sender, PeerPriority::kUrgent, PeerChannel::kNode, {},
-                    notice.SerializeAsString());
+                    notice.SerializeAsString(), /*omits_token=*/!envelope->token_hash);
+  }
+  if (envelope->channel == PeerChannel::kLineage) {
+    return handler_.OnMessage(envelope->channel, envelope->sender, sender_address, message);
+  }
+  if (is_other_node) {
+    ++dropped_message_count_;
+    return handler_.OnJoinTokenMismatch(sender_address);
   }
   const TimePoint now = loop_.Now();
   if (envelope->address_hash != sender.pin.address_hash && now < sender.pin.expiry_time) {
@@ -106,6 +140,7 @@ void PeerMessenger::Receive(const Address& sender_address, std::string_view mess
   sender.pin = {envelope->address_hash, sender_address, now + kAddressPinDuration};
   sender.current = sender_address;
   sender.is_from_peer = true;
+  sender.may_lack_token_support = !envelope->token_hash;
   handler_.OnMessage(envelope->channel, envelope->sender, sender_address, message);
 }
 
@@ -117,7 +152,9 @@ void PeerMessenger::SetMappedAddress(NodeId peer, const std::string& address) {
   }
   if (const Result<Address> parsed = Address::Parse(address); parsed.ok()) {
     PeerAddress& record = addresses_[peer];
-    record = {.current = *parsed, .mapped = address, .parsed_mapped = *parsed, .pin = record.pin};
+    record.current = record.parsed_mapped = *parsed;
+    record.mapped = address;
+    record.is_revoked = record.is_from_peer = false;
   }
 }
 
@@ -125,6 +162,11 @@ std::string PeerMessenger::GetCurrentAddress(const pb::NodeRecord& node) const {
   if (node.id() == local_node_) return local_address_.ToString();
   const auto known = addresses_.find(node.id());
   return known == addresses_.end() ? node.address() : known->second.current.ToString();
+}
+
+std::optional<Address> PeerMessenger::FindAddress(NodeId peer) const {
+  const auto known = addresses_.find(peer);
+  return known == addresses_.end() ? std::nullopt : std::optional(known->second.current);
 }
 
 void PeerMessenger::SendMovedNodes(NodeId peer) {

@@ -32,6 +32,9 @@ class PeerMessenger final : public raft::Transport {
     virtual void OnAddressConflict(NodeId /*peer*/, const Address& /*refused_address*/,
                                    const Address& /*pinned_address*/,
                                    std::string_view /*node_message*/) {}
+
+    // A message was dropped, because its sender has the id of another node.
+    virtual void OnJoinTokenMismatch(const Address& /*sender_address*/) {}
   };
 
   PeerMessenger(EventLoop& loop, PeerNetwork& network, Handler& handler, uint64_t cluster_id,
@@ -43,9 +46,10 @@ class PeerMessenger final : public raft::Transport {
   uint64_t dropped_message_count() const { return dropped_message_count_; }
 
   // Sends the concatenation of `prefix` and `body`, or drops it if the address is unknown. A
-  // message to the local node skips the network, and arrives later in this loop iteration.
+  // message to the local node skips the network, and arrives later in this loop iteration. With
+  // `carries_map`, release 0.2.0 can read it, and so learn that the cluster has a later version.
   void SendOnChannel(NodeId peer, PeerPriority priority, PeerChannel channel,
-                     std::string_view prefix, std::string_view body);
+                     std::string_view prefix, std::string_view body, bool carries_map = false);
 
   void Send(NodeId peer, PeerPriority priority, std::string_view message) override {
     SendOnChannel(peer, priority, PeerChannel::kRaft, {}, message);
@@ -60,6 +64,12 @@ class PeerMessenger final : public raft::Transport {
   // To whichever node is at `address`.
   void SendNodeMessage(const Address& address, const pb::NodeMessage& message);
 
+  // The receiver accepts it whatever the sender's join token and address are.
+  void SendLineage(const Address& address, const pb::LineageMessage& message);
+
+  // Requires kJoinTokenFeatureVersion. `node` may be the local one. A `token` of 0 is unknown.
+  void SetJoinToken(NodeId node, uint64_t token);
+
   void Receive(const Address& sender_address, std::string_view message);
 
   // Takes effect unless the map has given the same `address` before, and the peer has sent a
@@ -68,6 +78,8 @@ class PeerMessenger final : public raft::Transport {
 
   // Returns the address to which the messages for `node` go, or else that of the record.
   std::string GetCurrentAddress(const pb::NodeRecord& node) const;
+
+  std::optional<Address> FindAddress(NodeId peer) const;
 
   // Sends `peer` a pb::MovedNodes, unless no node has moved.
   void SendMovedNodes(NodeId peer);
@@ -106,11 +118,14 @@ class PeerMessenger final : public raft::Transport {
     bool is_from_peer = false;  // `current` is the origin of its last message.
     Address parsed_mapped;
     AddressPin pin;
+    uint32_t token_hash = 0;
+    // Its last message had no token hash.
+    bool may_lack_token_support = false;
   };
 
   bool IsInRevokedRange(NodeId peer) const;
   void Transmit(const Address& address, NodeId receiver, PeerPriority priority, PeerChannel channel,
-                std::string_view prefix, std::string_view body);
+                std::string_view prefix, std::string_view body, bool omits_token = false);
 
   EventLoop& loop_;
   PeerNetwork& network_;
@@ -119,6 +134,7 @@ class PeerMessenger final : public raft::Transport {
   const NodeId local_node_;
   const Address local_address_;
   const uint32_t local_address_hash_;
+  std::optional<uint32_t> local_token_hash_;
   absl::flat_hash_map<NodeId, PeerAddress> addresses_;
   std::set<std::pair<NodeId, NodeId>> revoked_ranges_;
   std::string header_;

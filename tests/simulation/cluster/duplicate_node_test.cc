@@ -62,7 +62,7 @@ class DuplicateNodeTest : public ClusterFixture {
   void TearDown() override {
     EXPECT_LE(cluster_->GetFatalErrors().size(), max_exit_count_);
     for (const Status& error : cluster_->GetFatalErrors()) {
-      EXPECT_THAT(error.ToString(), HasSubstr("with a copy of this data directory"));
+      EXPECT_THAT(error.ToString(), HasSubstr(exit_reason_));
     }
   }
 
@@ -99,6 +99,7 @@ class DuplicateNodeTest : public ClusterFixture {
   size_t original_ = 0;
   size_t copy_ = 0;
   size_t max_exit_count_ = 1;
+  std::string exit_reason_ = "with a copy of this data directory";
 };
 
 TEST_P(DuplicateNodeTest, OriginalOfAMovedNodeExits) {
@@ -230,15 +231,20 @@ TEST_P(DuplicateNodeTest, CopyDoesNotVoteBeforeEachMajorityHasAWitness) {
   EXPECT_LE(CountMajorities({leader, copy_}, {1 - leader, original_}), 1);
 }
 
-// A known issue: each side gets the messages of an ordinary restart during an outage.
-TEST_P(DuplicateNodeTest, KnownIssueBlockLevelCloneStartsDuringAPartition) {
+// Each side gets the messages of an ordinary restart during an outage.
+TEST_P(DuplicateNodeTest, ForkOfABlockLevelCloneIsReportedAfterThePartition) {
   StartOriginals(3);
   GetMachine(original_).LosePower();
   GetMachine(copy_).GetDisk().RollBack(GetMachine(original_).GetDisk().CopyImage());
   PartitionNodes({0, copy_}, {1, original_});
   for (const size_t index : {original_, copy_}) cluster_->StartNode(index);
-  const int majority_count = CountMajorities({0, copy_}, {1, original_});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(majority_count, 1), "majority_count");
+  ASSERT_EQ(CountMajorities({0, copy_}, {1, original_}), 2);
+  simulator_.GetNetwork().Heal();
+  simulator_.RunFor(10s);
+  EXPECT_FALSE(GetMachine(original_).IsRunning() && GetMachine(copy_).IsRunning());
+  EXPECT_THAT(GetStatus().warnings(), testing::Contains(HasSubstr("conflict")));
+  max_exit_count_ = 3;
+  exit_reason_ = "data directory";
 }
 
 TEST_P(DuplicateNodeTest, CopyOfTheOnlyVoterDoesNotServe) {

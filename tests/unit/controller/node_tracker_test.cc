@@ -107,6 +107,33 @@ TEST_F(NodeTrackerTest, NewNodeReplacesThePredecessorAtItsAddressOnlyOnceThatIsD
   EXPECT_EQ(GetCondition(successor), NodeCondition::kAvailable);
 }
 
+TEST_F(NodeTrackerTest, ReportWithAnUnknownVoterIsIgnored) {
+  pb::GroupReport group;
+  group.set_group(kFirstShard);
+  group.mutable_observation()->set_term(2);
+  group.mutable_observation()->add_voters(99);
+  Report(1, group);
+  EXPECT_FALSE(editor_.map().FindGroup(kFirstShard)->has_observed());
+}
+
+TEST_F(NodeTrackerTest, LeaderThatLacksAppliedEntriesDoesNotReplaceARunningOne) {
+  const auto report_leader = [this](NodeId leader, uint64_t term, LogIndex term_start_index) {
+    pb::GroupReport group;
+    group.set_group(kFirstShard);
+    group.set_term_start_index(term_start_index);
+    group.mutable_observation()->set_leader(leader);
+    group.mutable_observation()->add_voters(leader);
+    group.mutable_observation()->set_term(term);
+    group.mutable_observation()->set_applied_index(term_start_index);
+    Report(leader, group);
+    return editor_.map().FindGroup(kFirstShard)->observed().leader();
+  };
+  const NodeId other_node = Join(7);
+  ASSERT_EQ(report_leader(1, /*term=*/2, /*term_start_index=*/50), 1);
+  EXPECT_EQ(report_leader(other_node, /*term=*/900, /*term_start_index=*/50), 1);
+  EXPECT_EQ(report_leader(other_node, /*term=*/3, /*term_start_index=*/51), other_node);
+}
+
 TEST_F(NodeTrackerTest, SilentNodeIsSuspectAndThenFailed) {
   Report(1);
   RunFor(750ms);

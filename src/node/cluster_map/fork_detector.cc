@@ -1,0 +1,135 @@
+#include "node/cluster_map/fork_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kRoundInterval = 1s;
+constexpr Duration kConflictLifetime = 1h;
+// Of the conflicts, of the queries in a round, and of the forwarded messages.
+constexpr size_t kMaxAddressCount = 64;
+
+}  // namespace
+
+void ForkDetector::QueryPeer(const Address& address) {
+  if (queried_addresses_.size() >= kMaxAddressCount || !queried_addresses_.insert(address).second)
+    return;
+  SendLineage(address, /*is_reply=*/false);
+  ScheduleRound();
+}
+
+void ForkDetector::HandleMessage(std::string_view body) {
+  pb::LineageMessage message;
+  if (!message.ParseFromArray(body.data(), body.size())) return;
+  const Result<Address> address = Address::Parse(message.address());
+  if (!address.ok()) return;
+  if (!message.is_reply()) SendLineage(*address, /*is_reply=*/true);
+  const LineageRelation relation = CompareLineages(GetLocalLineage(), message.lineage());
+  if (relation == LineageRelation::kSameHistory) {
+    conflicts_.erase(*address);
+    return;
+  }
+  const bool is_new = RecordConflict(*address);
+  const bool is_fork = relation == LineageRelation::kLeftIsFork;
+  if (!message.leads_controller()) {
+    const Result<Address> leader_address = Address::Parse(message.controller_address());
+    if (leader_address.ok() && (is_new || is_fork)) QueryPeer(*leader_address);
+  } else if (is_fork && !std::exchange(is_stopping_, true)) {
+    RIDGEWAY_COVER("map.fork_stopped");
+    ForwardToMembers(std::move(message));
+    callbacks_.stop_node();
+  }
+}
+
+bool ForkDetector::CheckCommittedMap(const ClusterMap& committed_map) {
+  const uint64_t version = committed_map.version();
+  if (version > map_.version()
+          ? MayDescendFrom(committed_map, map_)
+          : !ContradictsLineage(map_, version, GetMapTerm(committed_map, version))) {
+    if (std::exchange(committed_lineage_, std::nullopt))
+      conflicts_.erase(messenger_.local_address());
+    return true;
+  }
+  committed_lineage_ = GetLineage(committed_map);
+  RecordConflict(messenger_.local_address());
+  for (const NodeId voter : map_.FindGroup(kControllerGroup)->observed().voters()) {
+    if (const std::optional<Address> address = messenger_.FindAddress(voter)) QueryPeer(*address);
+  }
+  return false;
+}
+
+std::vector<std::string> ForkDetector::ListConflictingAddresses() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(conflicts_.size());
+  for (const auto& [address, conflict] : conflicts_) addresses.push_back(address.ToString());
+  return addresses;
+}
+
+pb::MapLineage ForkDetector::GetLocalLineage() const {
+  return committed_lineage_ ? *committed_lineage_ : GetLineage(map_);
+}
+
+void ForkDetector::SendLineage(const Address& address, bool is_reply) {
+  if (address == messenger_.local_address()) return;
+  pb::LineageMessage message;
+  *message.mutable_lineage() = GetLocalLineage();
+  message.set_address(messenger_.local_address().ToString());
+  const pb::GroupRecord* controller = map_.FindGroup(kControllerGroup);
+  const NodeId leader = controller == nullptr ? kNoNode : controller->observed().leader();
+  if (const pb::NodeRecord* record = map_.FindNode(leader))
+    message.set_controller_address(record->address());
+  message.set_leads_controller(callbacks_.is_controller_leader());
+  message.set_is_reply(is_reply);
+  messenger_.SendLineage(address, message);
+}
+
+bool ForkDetector::RecordConflict(const Address& address) {
+  const bool is_new = !conflicts_.contains(address);
+  if (is_new && conflicts_.size() >= kMaxAddressCount) return false;
+  conflicts_[address].expiry = loop_.Now() + kConflictLifetime;
+  if (!is_new) return false;
+  ScheduleRound();
+  spdlog::error(
+      "event=map_conflict address={} message=[the cluster has two histories after the rollback of "
+      "disks]",
+      address.ToString());
+  return true;
+}
+
+// The other history may not know the nodes that have joined the fork. Each asks its leader itself.
+void ForkDetector::ForwardToMembers(pb::LineageMessage message) {
+  message.set_controller_address(message.address());
+  message.set_leads_controller(false);
+  message.set_is_reply(true);
+  size_t count = 0;
+  for (const auto& [id, node] : map_.nodes()) {
+    const Result<Address> address = Address::Parse(node.address());
+    if (!node.up() || !address.ok() || id == messenger_.local_node()) continue;
+    messenger_.SendLineage(*address, message);
+    if (++count == kMaxAddressCount) return;
+  }
+}
+
+void ForkDetector::ScheduleRound() {
+  if (!round_timer_.IsRunning()) round_timer_.Start(kRoundInterval, [this] { StartRound(); });
+}
+
+void ForkDetector::StartRound() {
+  queried_addresses_.clear();
+  std::erase_if(conflicts_, [this](const auto& item) { return item.second.expiry <= loop_.Now(); });
+  for (auto& [address, conflict] : conflicts_) {
+    SendLineage(address, /*is_reply=*/false);
+    if (!callbacks_.is_controller_leader() || std::exchange(conflict.has_event, true)) continue;
+    pb::Event event;
+    event.set_kind("fork_detected");
+    event.set_description("the node at " + address.ToString());
+    event.set_reason("its cluster map conflicts with the controller's");
+    callbacks_.record_event(std::move(event));
+  }
+  if (!conflicts_.empty()) ScheduleRound();
+}
+
+}  // namespace ridgeway

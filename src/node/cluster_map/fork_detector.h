@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "controller/map_lineage.h"
+#include "node/rpc/peer_messenger.h"
+
+namespace ridgeway {
+
+// Exchanges lineages with the peers whose cluster map may be from another history, and remembers
+// those whose map is. See controller/map_lineage.h.
+class ForkDetector {
+ public:
+  struct Callbacks {
+    std::function<bool()> is_controller_leader;
+    std::function<void(pb::Event)> record_event;
+    // The local map is the fork's, and the other history's controller has a leader. A lone witness
+    // must not stop the only nodes that can serve. Called once.
+    std::function<void()> stop_node;
+  };
+
+  ForkDetector(EventLoop& loop, PeerMessenger& messenger, const ClusterMap& map,
+               Callbacks callbacks)
+      : loop_(loop), messenger_(messenger), map_(map), callbacks_(std::move(callbacks)) {}
+
+  // Sends the lineage, which the peer answers with its own. The rate is limited.
+  void QueryPeer(const Address& address);
+  void HandleMessage(std::string_view body);
+
+  // On the controller's leader. Returns false if `committed_map` and the node's copy are from
+  // different histories. The node then counts as part of the first.
+  bool CheckCommittedMap(const ClusterMap& committed_map);
+
+  // A conflict lasts until a node at its address agrees, or for an hour after its last message.
+  std::vector<std::string> ListConflictingAddresses() const;
+
+ private:
+  struct Conflict {
+    TimePoint expiry;
+    bool has_event = false;
+  };
+
+  pb::MapLineage GetLocalLineage() const;
+  void SendLineage(const Address& address, bool is_reply);
+  bool RecordConflict(const Address& address);  // Returns true for a new one.
+  void ForwardToMembers(pb::LineageMessage message);
+  void ScheduleRound();
+  void StartRound();
+
+  EventLoop& loop_;
+  PeerMessenger& messenger_;
+  const ClusterMap& map_;
+  const Callbacks callbacks_;
+  std::optional<pb::MapLineage> committed_lineage_;  // While CheckCommittedMap fails.
+  std::map<Address, Conflict> conflicts_;
+  std::set<Address> queried_addresses_;  // In this round.
+  bool is_stopping_ = false;
+  Timer round_timer_{loop_};
+};
+
+}  // namespace ridgeway
