@@ -87,10 +87,10 @@ Status CheckNoDataIsFreed(const pb::ReformGroupRequest& request, const ProbesByN
   if (request.is_map_unconfirmed() ||
       probes.at(request.map_holder()).is_observation_unconfirmed()) {
     return MakeArgumentError(
-        "no remaining node has reached the controller within replace_after_seconds or the garbage "
-        "delay, so the replica of shard {} on node {} may have been replaced, and a collector may "
-        "have freed the data of its files; pass --accept-freed-data, and verify that data unless "
-        "that node was connected until the others were lost",
+        "no remaining node is known to have reached the controller within replace_after_seconds or "
+        "the garbage delay, so the replica of shard {} on node {} may have been replaced, and a "
+        "collector may have freed the data of its files; pass --accept-freed-data, and verify that "
+        "data unless that node was connected until the others were lost",
         request.group(), request.node());
   }
   return {};
@@ -114,6 +114,10 @@ Result<ReformationPlan> PlanReformation(ClusterAccess& cluster, const std::set<G
     RIDGEWAY_ASSIGN_OR_RETURN(probes, nodes.Probe(group));
     if (HasLeader(probes)) continue;
     RIDGEWAY_ASSIGN_OR_RETURN(request, SelectSurvivor(group, probes, allows_empty));
+    // A controller that needs no recovery knows of every replacement.
+    if ((requests.empty() ? group : requests.front().group()) != kControllerGroup) {
+      request.clear_is_map_unconfirmed();
+    }
     if (!accepts_freed_data) RIDGEWAY_RETURN_IF_ERROR(CheckNoDataIsFreed(request, probes));
     requests.push_back(std::move(request));
   }

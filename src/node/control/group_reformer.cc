@@ -87,6 +87,7 @@ Result<pb::ControlReply> GroupReformer::ProbeReplica(const pb::ProbeReplicaReque
   probe.set_map_version(map.version());
   if (const std::optional<Duration> silence = dependencies_.reporter.GetControllerSilence()) {
     probe.set_controller_silence_ms(*silence / 1ms);
+    probe.set_had_controller_contact(*silence < dependencies_.reporter.GetReplacementDelay());
   }
   probe.set_replacement_delay_ms(dependencies_.reporter.GetReplacementDelay() / 1ms);
   probe.set_route_version(map.GetRouteVersion(group));
