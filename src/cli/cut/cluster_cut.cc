@@ -150,7 +150,8 @@ ClusterCut::~ClusterCut() {
   request.set_release(true);
   for (Shard& shard : shards_) {
     for (Replica& replica : shard.replicas) {
-      if (replica.failure.ok()) SendWithTimeout(replica, request, kReleaseTimeout, [](auto) {});
+      if (replica.failure.ok())
+        SendWithTimeout(replica, request, kReleaseTimeout, [](const auto&) {});
     }
   }
   WaitForReplies();
@@ -218,7 +219,7 @@ void ClusterCut::DetectDivergedReplicas() {
     for (Replica& replica : shard.replicas) {
       if (replica.failure.ok() || !clients_.contains(replica.node)) continue;
       failures[&replica] = std::exchange(replica.failure, Status());
-      SendWithTimeout(replica, request, kComparisonTimeout, [](auto) {});
+      SendWithTimeout(replica, request, kComparisonTimeout, [](const auto&) {});
     }
   }
   WaitForReplies();
@@ -316,7 +317,8 @@ void ClusterCut::ScheduleKeepAlive(Replica& replica) {
   context_->StartTimer(kKeepAliveInterval, [this, &replica] {
     pb::CutRequest request;
     request.set_keep_alive(true);
-    Transmit(replica, request, timeout_, [this, &replica](auto) { ScheduleKeepAlive(replica); });
+    Transmit(replica, request, timeout_,
+             [this, &replica](const auto&) { ScheduleKeepAlive(replica); });
   });
 }
 
