@@ -7,7 +7,7 @@ import pytest
 from expected_failure import convert_setup_assertions
 from local_cluster import wait_until
 from node_processes import run_nodes
-from test_known_issues_revoked_node import is_listening
+from test_revoked_seed import is_listening
 from test_moved_nodes import PORT_OFFSET, prepare_move, set_key, set_only_seed
 
 

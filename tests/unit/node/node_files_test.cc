@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <set>
 
@@ -134,6 +134,9 @@ ErrorCode SaveRevocationOnFullCopyOnWriteDisk(bool can_disable_copy_on_write) {
   snapshot.add_changes()->mutable_settings()->add_revoked_serials(1);
   const Status status = SaveClusterMap(disk, snapshot);
   EXPECT_EQ(LoadClusterMap(disk)->settings().revoked_serials_size(), status.ok() ? 1 : 0);
+  disk.GetConditions().capacity_bytes *= 2;
+  EXPECT_TRUE(SaveClusterMap(disk, snapshot).ok());
+  EXPECT_EQ(LoadClusterMap(disk)->settings().revoked_serials_size(), 1);
   return status.code();
 }
 
@@ -141,10 +144,9 @@ TEST(ClusterMapFileTest, RevocationIsStoredOnAFullDiskThatCanDisableCopyOnWrite)
   EXPECT_EQ(SaveRevocationOnFullCopyOnWriteDisk(true), ErrorCode::kOk);
 }
 
-// A known issue: a full ZFS accepts no write.
-TEST(ClusterMapFileTest, KnownIssueFullDiskThatAlwaysCopiesOnWriteRefusesARevocation) {
-  const ErrorCode code = SaveRevocationOnFullCopyOnWriteDisk(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
+// A full ZFS accepts no write.
+TEST(ClusterMapFileTest, FullDiskThatAlwaysCopiesOnWriteReportsTheUnstoredRevocation) {
+  EXPECT_EQ(SaveRevocationOnFullCopyOnWriteDisk(false), ErrorCode::kNoSpace);
 }
 
 TEST(ClusterMapFileTest, RevocationsAreStoredOnAFullDiskDespitePowerLosses) {

@@ -1,4 +1,4 @@
-"""Known issues of the cluster's time."""
+"""Two restarted failure domains cannot tell which of their clocks is wrong."""
 
 import contextlib
 import subprocess
@@ -7,19 +7,15 @@ import time
 import pytest
 import ridgeway
 
-from expected_failure import convert_setup_assertions
-from local_cluster import get_clock_environment, get_program_path
+from local_cluster import get_clock_environment, get_program_path, wait_until
 
 OUTAGE_S = 7200
 CLOCK_ERROR_S = -3600
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="two restarted domains cannot tell which of their clocks is wrong")
-def test_mtime_is_right_when_two_restarted_domains_disagree(create_cluster):
-    with convert_setup_assertions():
-        cluster = create_cluster()
-        cluster.kill_all_nodes()
+def test_writes_use_the_earlier_clock_and_status_names_both_nodes(create_cluster):
+    cluster = create_cluster()
+    cluster.kill_all_nodes()
     with contextlib.ExitStack() as stack:
         for node_number, offset_s in ((1, OUTAGE_S), (2, OUTAGE_S + CLOCK_ERROR_S)):
             config_path = cluster.get_node_directory(node_number) / "node.toml"
@@ -29,6 +25,11 @@ def test_mtime_is_right_when_two_restarted_domains_disagree(create_cluster):
             stack.callback(process.kill)
         client = stack.enter_context(ridgeway.Client(cluster.config_path, timeout=60))
         error_s = client.create("/file").mtime_ns / 1e9 - (time.time() + OUTAGE_S)
-        with convert_setup_assertions():
-            assert error_s in (pytest.approx(0, abs=120), pytest.approx(CLOCK_ERROR_S, abs=120))
-        assert error_s == pytest.approx(0, abs=120)
+        assert error_s == pytest.approx(CLOCK_ERROR_S, abs=120)
+
+        def is_tie_reported():
+            status = cluster.get_status()
+            ids = [str(node["id"]) for node in status["nodes"] if node["state"] == "up"]
+            return len(ids) == 2 and f"break the tie: {', '.join(ids)}" in str(status["warnings"])
+
+        wait_until(is_tie_reported, "status names both nodes")
