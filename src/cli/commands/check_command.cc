@@ -171,7 +171,7 @@ Result<CheckOutput> CheckCluster(Session& session, bool skips_locations, ScrubRe
 void AddCheckCommand(Command& admin) {
   const auto arguments = std::make_shared<CheckArguments>();
   admin
-      .AddCommand("check", "Compare the replicas and verify the namespace's structure", arguments,
+      .AddCommand("check", "Verify the nodes' files, the replicas and the namespace", arguments,
                   RunCheck)
       .AddFlag("--skip-locations", arguments->skips_locations,
                "With the garbage queue on, do not search for files that share a location");
