@@ -33,6 +33,7 @@ def roll_cluster(cluster, release):
         wait_for_previous_clients(cluster)
         cluster.restart_nodes(numbers, release)
         time.sleep(LOAD_TIME_PER_STEP_S)
+        cluster.assert_equal_replicas(release)
 
 
 def assert_rollback_is_refused(cluster, node_number):
@@ -52,7 +53,6 @@ def test_upgrade_and_rollback_fail_no_request(tmp_path):
             for release in (CURRENT, PREVIOUS, CURRENT):
                 roll_cluster(cluster, release)
                 assert cluster.get_feature_versions() == {previous_version}
-                cluster.assert_equal_replicas(release)
 
             wait_for_previous_clients(cluster)
             cluster.run("admin", "upgrade", "resume")
