@@ -67,6 +67,6 @@ still behind must answer such a write with a retry, not with an error: another c
 
 ## Side effects
 
-The new log entry shifted every simulation. `EightyNodes` then measured 50,106 bytes/s of idle traffic at the controller, against a limit of 50,000, since each report had grown. Idle nodes now repeat their
-full report after 25 ms times the node count, not 20. `NodeSplitsNothingAfterBalancerOff` found a race that 0.2.0 has too: the controller stops waiting for a silent node before that node's report times
+The new log entry shifted every simulation. `EightyNodes` then measured 50,106 bytes/s of idle traffic at the controller, against a limit of 50,000, since each report had grown. The shorter peer envelope
+of version 6 brought that to 48,555. `NodeSplitsNothingAfterBalancerOff` found a race that 0.2.0 has too: the controller stops waiting for a silent node before that node's report times
 out, and only then did the node take the balancer's setting from its map. It now obeys an "off" in its map at once.

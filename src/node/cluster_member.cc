@@ -180,6 +180,7 @@ void ClusterMember::HandleClientFrame(GroupId destination, const ClientOrigin& o
     return RefuseFrame(runtime_.client_port, destination, origin, frame,
                        "this node has no cluster map yet");
   }
+  reporter_.client_versions().ObserveFrame(origin);
   if (Replica* replica = replicas_.FindReplica(destination)) {
     if (write_forwarder_.TryForwardFrame(destination, origin, frame)) return;
     hot_reads_.ObserveFrame(destination, frame, arrival);

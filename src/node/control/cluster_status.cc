@@ -12,6 +12,7 @@
 #include "controller/balancer/options.h"
 #include "controller/forked_group.h"
 #include "controller/placement_input.h"
+#include "node/control/version_status.h"
 #include "protocol/disk_damage.h"
 #include "protocol/garbage_messages.h"
 #include "raft/copy_advice.h"
@@ -67,7 +68,6 @@ class StatusBuilder {
       if (IsClusterMember(node)) AddNode(node);
     }
     status_.set_balancer_enabled(map_.settings().balancer_enabled());
-    status_.set_feature_version(map_.settings().feature_version());
     status_.set_controller_available(status_.controller().leader() != kNoNode);
     status_.set_partial_counters(!leaderless_shards_.empty());
     status_.set_serving(map_.GetRouteVersion(kFirstShard) > 0 && leaderless_shards_.empty() &&
@@ -423,7 +423,9 @@ class StatusBuilder {
 
 pb::StatusReply BuildClusterStatus(const ClusterMap& map,
                                    const std::vector<pb::NodeReport>& reports) {
-  return StatusBuilder(map, reports).Build();
+  pb::StatusReply status = StatusBuilder(map, reports).Build();
+  AddVersionStatus(map, reports, status);
+  return status;
 }
 
 }  // namespace ridgeway

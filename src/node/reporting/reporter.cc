@@ -99,7 +99,11 @@ void Reporter::OnMapChanged() {
   if (first_controller_version_ && dependencies_.map.version() >= *first_controller_version_) {
     dependencies_.replicas.TrustMap();
   }
-  if (first_controller_version_ && !is_controller_reachable_) SetHintsFromMap();
+  // `admin balancer off` stops waiting for this node before a report in flight times out.
+  if (first_controller_version_ &&
+      (!is_controller_reachable_ || !dependencies_.map.settings().balancer_enabled())) {
+    SetHintsFromMap();
+  }
   // The controller ignores a route delta against an old map, so it is computed again.
   const auto has_unreported_routes = [this](const auto& item) {
     const auto& [id, member] = item;
@@ -118,7 +122,7 @@ void Reporter::AnnounceStop() {
   ReportSoon();
 }
 
-pb::NodeReport Reporter::CreateReport() const {
+pb::NodeReport Reporter::CreateReport() {
   pb::NodeReport report;
   report.set_node(local_node_);
   report.set_address(dependencies_.options.address.ToString());
@@ -126,6 +130,11 @@ pb::NodeReport Reporter::CreateReport() const {
   *report.mutable_process() = dependencies_.options.process;
   report.mutable_process()->set_newest_feature_version(
       dependencies_.options.feature_versions.newest);
+  report.mutable_process()->set_legacy_newest_feature_version(kOldestFeatureVersion);
+  const EventLoop& loop = dependencies_.loop;
+  pb::RecentClients clients =
+      client_versions_.CollectClients(loop.Now(), loop.GetWallTimeNs() * 1ns);
+  if (!clients.clients().empty()) *report.mutable_recent_clients() = std::move(clients);
   *report.mutable_load() = dependencies_.monitor.load();
   *report.mutable_disk_damage() = dependencies_.scrubber->DescribeDamage();
   if (report.disk_damage().ByteSizeLong() == 0) report.clear_disk_damage();

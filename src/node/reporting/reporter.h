@@ -5,6 +5,7 @@
 
 #include "node/cluster_map/map_relay.h"
 #include "node/local_replicas.h"
+#include "node/reporting/client_version_table.h"
 #include "node/reporting/controller_contact.h"
 #include "node/reporting/load_monitor.h"
 #include "node/reporting/report_relay.h"
@@ -43,7 +44,9 @@ class Reporter {
   void AnnounceStop();
 
   // Without route deltas.
-  pb::NodeReport CreateReport() const;
+  pb::NodeReport CreateReport();
+
+  ClientVersionTable& client_versions() { return client_versions_; }
 
   // False if the last report failed, and before the first.
   bool IsControllerReachable() const { return is_controller_reachable_; }
@@ -76,6 +79,7 @@ class Reporter {
   bool awaits_routes_ = false;  // The last report had a route delta.
   std::optional<uint64_t> first_controller_version_;
   ControllerContact contact_;
+  ClientVersionTable client_versions_;
   uint64_t controller_term_ = 0;
   pb::BalancerHints controller_hints_;  // From the last reply.
   uint64_t hint_map_version_ = 0;       // The map version of that reply.
