@@ -90,11 +90,13 @@ bool Scheduler::RunNextEvent(TimePoint deadline) {
       slot->group->overdue_events.push_back(entry.id);
       continue;
     }
-    now_ = entry.time;
+    now_ = std::max(now_, entry.time);
     ++event_count_;
     constexpr uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
     trace_hash_ = (std::rotl(trace_hash_, 23) + now_.time_since_epoch().count()) * kOddMultiplier;
+    EventGroup* group = slot->group;
     Task task = ReleaseSlot(*slot);
+    if (group != nullptr && group->listener) group->listener();
     task();
     return true;
   }

@@ -23,6 +23,7 @@ class Scheduler {
   struct EventGroup {
     bool is_paused = false;
     std::vector<EventId> overdue_events;
+    Task listener;  // If set, it runs before each event of the group.
   };
 
   explicit Scheduler(uint64_t seed) : random_(seed) {}
@@ -41,6 +42,9 @@ class Scheduler {
   void ResumeGroup(EventGroup& group);
 
   void RunFor(Duration duration);
+
+  // Advances the time without running anything, as if all machines were suspended together.
+  void SkipTime(Duration duration) { now_ += duration; }
 
   // Evaluates `condition` after every event. Returns false if `timeout` passes first.
   bool RunUntil(absl::FunctionRef<bool()> condition, Duration timeout);

@@ -58,6 +58,8 @@ class SimulatedLoop final : public EventLoop {
   }
   Duration total_cpu_time() const { return total_cpu_time_; }
 
+  void SetEventListener(Task listener) { events_.listener = std::move(listener); }
+
   void Pause() { events_.is_paused = true; }
   void Resume() { scheduler_.ResumeGroup(events_); }
   bool IsPaused() const { return events_.is_paused; }

@@ -1,0 +1,140 @@
+#include "base/path.h"
+#include "base/trash_path.h"
+#include "simulation/combinations/feature.h"
+#include "simulation/combinations/models/garbage_settings.h"
+#include "simulation/combinations/models/object_store.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+constexpr Duration kSettlingTime = 3s;
+
+// A collector gets exactly the objects that files have lost while the queue was on: none leaks, and
+// none is queued while it is off. An empty batch means that none is due.
+class GarbageDeliveryChecker final : public Feature {
+ public:
+  using Feature::Feature;
+
+  void StartObserving() override {
+    settings_ = &world_.GetModel<GarbageSettingsModel>();
+    store_ = &world_.GetModel<ObjectStore>();
+    store_->object_lost.Subscribe(this, &GarbageDeliveryChecker::RecordRelease);
+    store_->object_gained.Subscribe([this](const ObjectId& id, const ShardView&, const ShardView&) {
+      undelivered_.erase(id);
+      removal_times_.erase(id);
+    });
+    store_->object_delivered.Subscribe(this, &GarbageDeliveryChecker::CheckDelivery);
+    world_.observer().shard_changed.Subscribe(this, &GarbageDeliveryChecker::RecordShardChange);
+    world_.clients().call_ended.Subscribe([this](const CallRecord& call) {
+      if (!call.status.ok()) return;
+      RecordAcknowledgedRemoval(call);
+      if (call.operation == "read_garbage" && call.GetValue<GarbageBatch>().locations.empty())
+        CheckEmptyBatch(call);
+    });
+  }
+
+  std::string DescribeRemainingWork() override {
+    if (undelivered_.empty()) return {};
+    const auto& [id, release] = *undelivered_.begin();
+    return fmt::format("object {}, which shard {} released at index {}, has leaked", id,
+                       release.shard, release.index);
+  }
+
+ private:
+  struct Release {
+    TimePoint time;
+    ShardId shard = 0;
+    LogIndex index = 0;
+  };
+
+  bool IsInTransit(ObjectId id) const {
+    for (const auto& [shard_id, shard] : world_.observer().shards()) {
+      for (const auto& [intent_id, intent] : shard.intents) {
+        for (const auto& [entry_id, entry] : intent.incoming_entries) {
+          if (std::ranges::count(entry.objects, id) > 0) return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  // A write that has returned follows the settings of that time, even if a participant is late.
+  void RecordAcknowledgedRemoval(const CallRecord& call) {
+    std::string path;
+    if (call.operation == "remove_tree") path = call.path;
+    if (call.operation == "purge_trash")
+      path = FormatTrashItemPath(ParseTrashId(call.path).value());
+    if (call.operation == "rename" && call.GetValue<std::optional<Entry>>()) {
+      for (const Location& location : call.GetValue<std::optional<Entry>>()->locations)
+        removal_times_[location.object] = Now();
+    }
+    if (path.empty()) return;
+    world_.observer().VisitEntries([&](const ShardView& shard, EntryId, const EntryView& entry) {
+      if (!HasPathPrefix(entry.path, path) || !shard.HasLockOn(entry.path)) return;
+      for (const ObjectId id : entry.objects) removal_times_[id] = Now();
+    });
+  }
+
+  void RecordRelease(const ObjectId& id, const ShardView& before, const ShardView& after) {
+    const TimePoint start = before.GetEarliestDecisionTime(Now());
+    const auto removal = removal_times_.find(id);
+    const auto settings = settings_->GetPossibilities(
+        start,
+        removal != removal_times_.end() && removal->second > start ? removal->second : Now());
+    const bool is_certain = before.incarnation() == after.incarnation() &&
+                            store_->GetObject(id).owners.empty() && !IsInTransit(id);
+    may_be_queued_[id] |= settings.may_be_enabled || after.is_offline();
+    if (is_certain && !settings.may_be_disabled) undelivered_[id] = {Now(), after.id, after.index};
+  }
+
+  void RecordShardChange(const ShardView& before, const ShardView& after) {
+    if (!before.garbage.suspensions().empty() || before.voters != after.voters)
+      blocked_times_[after.id] = Now();
+    if (before.incarnation() == after.incarnation()) return;
+    std::erase_if(undelivered_, [&](const auto& item) { return item.second.shard == after.id; });
+    for (auto& [id, may_be_queued] : may_be_queued_) may_be_queued = true;
+  }
+
+  void CheckDelivery(const ObjectId& id, const CallRecord& /*read*/) {
+    undelivered_.erase(id);
+    if (may_be_queued_.contains(id) && !may_be_queued_[id]) {
+      world_.Fail("object {} was delivered, but its file lost it while the queue was off", id);
+    }
+  }
+
+  // A shard's delivery waits for each voter, and for the end of each suspension.
+  bool MustDeliver(ShardId id, TimePoint start) {
+    const ShardView& shard = world_.observer().shards().at(id);
+    return shard.garbage.suspensions().empty() && blocked_times_[id] < start &&
+           std::ranges::all_of(shard.voters, [&](NodeId voter) {
+             const std::optional<size_t> index = world_.cluster().FindIndex(voter);
+             return index && world_.cluster().FindMember(*index) != nullptr;
+           });
+  }
+
+  void CheckEmptyBatch(const CallRecord& read) {
+    const TimePoint start = read.start_time - kSettlingTime;
+    if (world_.has_wrong_clock) return;
+    const Duration delay = settings_->GetPossibilities(start, Now()).max_delay;
+    for (const auto& [id, release] : undelivered_) {
+      // A fault can postpone the dating of a release.
+      if (std::max(release.time, world_.GetStableSince()) + delay * 1.02 > start ||
+          !MustDeliver(release.shard, start))
+        continue;
+      return world_.Fail("a batch of garbage was empty, but object {} on shard {} is due", id,
+                         release.shard);
+    }
+  }
+
+  GarbageSettingsModel* settings_ = nullptr;
+  ObjectStore* store_ = nullptr;
+  std::map<ObjectId, Release> undelivered_;
+  std::map<ObjectId, bool> may_be_queued_;
+  std::map<ObjectId, TimePoint> removal_times_;
+  std::map<ShardId, TimePoint> blocked_times_;
+};
+
+const FeatureRegistration<GarbageDeliveryChecker> kRegistration("check_garbage_delivery", 1);
+
+}  // namespace
+}  // namespace ridgeway::simulation

@@ -1,0 +1,120 @@
+#include "simulation/combinations/feature.h"
+#include "simulation/combinations/models/quota_usage.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+constexpr Duration kReactionTime = QuotaUsageModel::kReactionTime;
+
+// A quota refuses growth when it is full, and only then: exactly within one partition, and
+// otherwise within the documented time, as long as the cluster is stable.
+class QuotaLimitChecker final : public Feature {
+ public:
+  using Feature::Feature;
+
+  void StartObserving() override {
+    model_ = &world_.GetModel<QuotaUsageModel>();
+    world_.clients().call_ended.Subscribe(this, &QuotaLimitChecker::CheckCall);
+    world_.observer().shard_changed.Subscribe(this, &QuotaLimitChecker::CheckExactLimits);
+  }
+
+ private:
+  void CheckCall(const CallRecord& call) {
+    const std::string& target = call.destination.empty() ? call.path : call.destination;
+    if (call.status.code() == ErrorCode::kQuotaExceeded) return CheckRefusal(call, target);
+    const bool is_move = call.operation == "rename" || call.operation == "restore_trash";
+    if (!call.status.ok() || call.replaces ||
+        (!is_move && call.operation != "create" && call.operation != "mkdir"))
+      return;
+    for (const std::string& path : model_->ListPaths()) {
+      if (IsBelowQuota(target, path) && !(is_move && IsBelowQuota(call.path, path)))
+        CheckGrowth(call, path);
+    }
+  }
+
+  bool HasAlwaysHeld(const std::string& path, TimePoint start,
+                     absl::FunctionRef<bool(const QuotaSample&)> condition) const {
+    return std::ranges::all_of(model_->GetSamples(path, start), [&](const auto& item) {
+      return !item.second.is_moving && condition(item.second);
+    });
+  }
+
+  // A new leader, or a shard that has just fallen silent, takes a further poll.
+  bool WasStable(const CallRecord& call) const {
+    return world_.GetStableSince() + kReactionTime + 1s < call.start_time;
+  }
+
+  void CheckGrowth(const CallRecord& call, const std::string& path) {
+    const auto is_full = [&](const QuotaSample& sample) {
+      return sample.is_owner_serving &&
+             (sample.min_known_usage.entry_count >= sample.limits.entry_count ||
+              sample.min_known_usage.size_bytes > sample.limits.size_bytes);
+    };
+    const auto is_exactly_full = [&](const QuotaSample& sample) {
+      return sample.is_one_exact_partition && is_full(sample);
+    };
+    if (HasAlwaysHeld(path, call.start_time, is_exactly_full) ||
+        (WasStable(call) && HasAlwaysHeld(path, call.start_time - kReactionTime, is_full))) {
+      world_.Fail("{} {} {} succeeded, although the quota of {} was full", call.operation,
+                  call.path, call.destination, path);
+    }
+  }
+
+  void CheckRefusal(const CallRecord& call, const std::string& target) {
+    RIDGEWAY_COVER("combination.quota_exceeded");
+    const auto has_room = [](const QuotaSample& sample) {
+      return sample.max_known_usage.entry_count < sample.limits.entry_count &&
+             sample.max_known_usage.size_bytes < sample.limits.size_bytes;
+    };
+    if (!WasStable(call)) return;
+    for (const std::string& path : model_->ListPaths()) {
+      if (IsBelowQuota(target, path) &&
+          !HasAlwaysHeld(path, call.start_time - kReactionTime, has_room))
+        return;
+    }
+    world_.Fail("{} {} {} returned {}, although no quota was full", call.operation, call.path,
+                call.destination, GetErrorName(call.status.code()));
+  }
+
+  // Concurrent calls may each have found room. Only the rename of a directory may pass the limit.
+  void CheckExactLimits(const ShardView& before, const ShardView& after) {
+    if (before.is_offline() || after.is_offline()) return;
+    for (const std::string& path : model_->ListPaths()) {
+      const auto samples = model_->GetSamples(path, Now());
+      const QuotaSample& last = samples.back().second;
+      if (last.min_usage.entry_count <= last.limits.entry_count) continue;
+      if (std::ranges::none_of(before.partitions, [&](const pb::Partition& partition) {
+            return partition.route().prefix() == path;
+          }))
+        continue;
+      const auto has_same_limits = [&](const QuotaSample& sample) {
+        return sample.is_one_exact_partition && sample.limits == last.limits;
+      };
+      if (!HasAlwaysHeld(path, before.GetEarliestDecisionTime(Now()), has_same_limits)) continue;
+      const auto count_entries = [&](const ShardView& shard) -> uint64_t {
+        return std::ranges::count_if(
+            shard.entries, [&](const auto& item) { return IsBelowQuota(item.second.path, path); });
+      };
+      if (count_entries(after) <= std::max(count_entries(before), last.limits.entry_count))
+        continue;
+      if (std::ranges::any_of(after.entries, [&](const auto& item) {
+            const auto old_entry = before.entries.find(item.first);
+            return item.second.is_directory && (old_entry == before.entries.end() ||
+                                                old_entry->second.path != item.second.path);
+          })) {
+        directory_arrival_time_ = Now();
+      }
+      if (directory_arrival_time_ >= before.GetEarliestDecisionTime(Now())) continue;
+      world_.Fail("files took {} to {} entries, with an exact limit of {}", path,
+                  count_entries(after), last.limits.entry_count);
+    }
+  }
+
+  QuotaUsageModel* model_ = nullptr;
+  TimePoint directory_arrival_time_;
+};
+
+const FeatureRegistration<QuotaLimitChecker> kRegistration("check_quota_limits", 1);
+
+}  // namespace
+}  // namespace ridgeway::simulation

@@ -1,0 +1,93 @@
+#include "base/path.h"
+#include "simulation/combinations/feature.h"
+#include "simulation/combinations/models/recovery_log.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+constexpr Duration kClockTolerance = 30ms;
+
+// The report of a recovery covers each file that it has lost: by the time of the survivor's last
+// write, or by a finding. It lists the directories of each recovered shard, and its trash.
+class RecoveryReportChecker final : public Feature {
+ public:
+  using Feature::Feature;
+
+  void StartObserving() override {
+    recoveries_ = &world_.GetModel<RecoveryLog>();
+    recoveries_->recovery_completed.Subscribe(this, &RecoveryReportChecker::CheckReport);
+    world_.observer().shard_changed.Subscribe(this, &RecoveryReportChecker::RecordPaths);
+  }
+
+ private:
+  struct Placement {
+    std::string path;
+    TimePoint time;
+  };
+
+  void RecordPaths(const ShardView& before, const ShardView& after) {
+    const bool is_recovering = !recoveries_->current().lost_states.empty();
+    for (const auto& [id, entry] : after.entries) {
+      if (is_recovering) surviving_ids_.insert(id);
+      if (!before.is_offline() && placements_[id].path != entry.path)
+        placements_[id] = {entry.path, Now()};
+    }
+  }
+
+  void CheckReport(const RecoveryRecord& recovery) {
+    TimePoint loss_start = TimePoint::max();
+    for (const auto& [id, shard] : recovery.reported_shards)
+      loss_start = std::min(loss_start, shard.last_write_time);
+    for (const auto& [id, repaired] : recovery.repaired_states) {
+      if (!recovery.reported_shards.contains(id))
+        return world_.Fail("no report names the recovered shard {}", id);
+      CheckDirectories(repaired, recovery.reported_shards.at(id));
+    }
+    for (const auto& [id, lost] : recovery.lost_states) {
+      if (!world_.has_wrong_clock) CheckLostFiles(recovery, lost, loss_start);
+    }
+    surviving_ids_.clear();
+  }
+
+  // A later run of the command lists what the shard has by then.
+  void CheckDirectories(const ShardView& repaired, const RecoveryRecord::ReportedShard& reported) {
+    for (const auto& [id, entry] : world_.observer().shards().at(repaired.id).entries) {
+      if (!repaired.entries.contains(id) || repaired.entries.at(id).path != entry.path) continue;
+      const auto has_entry = [&path = entry.path](const std::string& directory) {
+        return HasPathPrefix(path, directory);
+      };
+      if (IsTrashPath(entry.path) ? reported.has_trash
+                                  : std::ranges::any_of(reported.directories, has_entry))
+        continue;
+      return world_.Fail("the report of shard {} lists nothing above {}", repaired.id, entry.path);
+    }
+  }
+
+  void CheckLostFiles(const RecoveryRecord& recovery, const ShardView& lost, TimePoint loss_start) {
+    for (const auto& [id, entry] : lost.entries) {
+      if (entry.is_directory || surviving_ids_.contains(id) || world_.observer().HasCopyOf(id) ||
+          lost.HasLockOn(entry.path) || placements_[id].time + kClockTolerance >= loss_start) {
+        continue;
+      }
+      RIDGEWAY_COVER("combination.old_file_lost");
+      if (recovery.HasFinding("entries_lost", entry.path) ||
+          recovery.HasFinding("incomplete", entry.path) ||
+          recovery.HasFinding("uncertain_write", entry.path)) {
+        continue;
+      }
+      return world_.Fail(
+          "the recovery of shard {} lost {}, which is {:.3f} s older than the reported loss, "
+          "without a finding",
+          lost.id, entry.path, ToSeconds(loss_start - placements_[id].time));
+    }
+  }
+
+  RecoveryLog* recoveries_ = nullptr;
+  std::map<EntryId, Placement> placements_;
+  std::set<EntryId> surviving_ids_;
+};
+
+const FeatureRegistration<RecoveryReportChecker> kRegistration("check_recovery_report", 1);
+
+}  // namespace
+}  // namespace ridgeway::simulation

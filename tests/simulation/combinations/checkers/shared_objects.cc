@@ -1,0 +1,56 @@
+#include "simulation/combinations/feature.h"
+#include "simulation/combinations/models/recovery_log.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+// No shard delivers garbage while a recovery waits for the removal of files that share an object.
+// It completes despite such files only if the queue is off, and then names them.
+class SharedObjectChecker final : public Feature {
+ public:
+  using Feature::Feature;
+
+  void StartObserving() override {
+    world_.GetModel<RecoveryLog>().recovery_completed.Subscribe(this,
+                                                                &SharedObjectChecker::CheckReport);
+    world_.command_started.Subscribe(this, &SharedObjectChecker::RecordCommand);
+    world_.command_ended.Subscribe(this, &SharedObjectChecker::RecordCommand);
+    world_.observer().shard_changed.Subscribe(this, &SharedObjectChecker::CheckSuspension);
+  }
+
+ private:
+  void RecordCommand(const CommandRecord& command) {
+    if (command.HasArgument("recover-shard") && command.HasArgument("admin")) {
+      is_recovery_waiting_ = command.HasError("share a location");
+    }
+  }
+
+  void CheckSuspension(const ShardView& before, const ShardView& after) {
+    if (before.is_offline() && !after.is_offline() && after.garbage.settings().version() > 0)
+      recovered_paths_ = world_.observer().FindSharedObjects();
+    if (is_recovery_waiting_ && !after.partitions.empty() && after.garbage.suspensions().empty()) {
+      world_.Fail("shard {} delivers garbage, although the recovery has found shared locations",
+                  after.id);
+    }
+  }
+
+  void CheckReport(const RecoveryRecord& recovery) {
+    for (const auto& [object, paths] : world_.observer().FindSharedObjects()) {
+      if (!recovered_paths_.contains(object)) continue;
+      const bool has_moved = recovered_paths_[object] != paths;
+      if (recovery.warnings.find(has_moved ? "location" : paths.front()) != std::string::npos)
+        continue;
+      world_.Fail("the recovery completed without a warning that {} and {} share object {}",
+                  paths[0], paths[1], object);
+    }
+    recovered_paths_.clear();
+  }
+
+  bool is_recovery_waiting_ = false;
+  std::map<ObjectId, std::vector<std::string>> recovered_paths_;
+};
+
+const FeatureRegistration<SharedObjectChecker> kRegistration("check_shared_objects", 1);
+
+}  // namespace
+}  // namespace ridgeway::simulation

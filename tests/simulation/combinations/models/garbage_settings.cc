@@ -1,0 +1,50 @@
+#include "simulation/combinations/models/garbage_settings.h"
+
+namespace ridgeway::simulation {
+
+void GarbageSettingsModel::Possibilities::Include(const Possibilities& other) {
+  may_be_enabled |= other.may_be_enabled;
+  may_be_disabled |= other.may_be_disabled;
+  min_delay = std::min(min_delay, other.min_delay);
+  max_delay = std::max(max_delay, other.max_delay);
+}
+
+GarbageSettingsModel::GarbageSettingsModel(World& world) : world_(world) {
+  world.command_started.Subscribe(this, &GarbageSettingsModel::RecordCommand);
+  world.command_ended.Subscribe(this, &GarbageSettingsModel::RecordCommand);
+  world.observer().shard_changed.Subscribe(this, &GarbageSettingsModel::RecordLostSettings);
+}
+
+void GarbageSettingsModel::RecordCommand(const CommandRecord& command) {
+  const bool enables = command.HasArgument("enable");
+  if (!command.HasArgument("garbage") || (!enables && !command.HasArgument("disable"))) return;
+  Possibilities settings = history_.back().second;
+  settings.may_be_enabled = enables;
+  settings.may_be_disabled = !enables;
+  if (const auto option = std::ranges::find(command.arguments, "--delay");
+      option != command.arguments.end()) {
+    settings.min_delay = settings.max_delay = std::stoll(option[1]) * 1s;
+  }
+  if (!command.has_succeeded()) settings.Include(history_.back().second);
+  history_.emplace_back(world_.Now(), settings);
+}
+
+// The report warns of this case: every shard was recovered.
+void GarbageSettingsModel::RecordLostSettings(const ShardView& /*before*/,
+                                              const ShardView& /*after*/) {
+  if (std::ranges::all_of(world_.observer().shards(),
+                          [](const auto& item) { return item.second.is_offline(); })) {
+    history_.emplace_back(world_.Now(), GetPossibilities({}, world_.Now()));
+  }
+}
+
+GarbageSettingsModel::Possibilities GarbageSettingsModel::GetPossibilities(TimePoint start,
+                                                                           TimePoint end) const {
+  auto change = history_.rbegin();
+  while (change->first > end) ++change;
+  Possibilities settings = change->second;
+  while (change->first > start) settings.Include((++change)->second);
+  return settings;
+}
+
+}  // namespace ridgeway::simulation

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "simulation/combinations/world.h"
+
+namespace ridgeway::simulation {
+
+// The garbage settings that may be in effect, as far as the operator can know from the commands.
+class GarbageSettingsModel {
+ public:
+  struct Possibilities {
+    bool may_be_enabled = false;
+    bool may_be_disabled = true;
+    Duration min_delay{};
+    Duration max_delay{};
+
+    void Include(const Possibilities& other);
+  };
+
+  explicit GarbageSettingsModel(World& world);
+
+  // The union over the period from `start` to `end`.
+  Possibilities GetPossibilities(TimePoint start, TimePoint end) const;
+
+ private:
+  void RecordCommand(const CommandRecord& command);
+  void RecordLostSettings(const ShardView& before, const ShardView& after);
+
+  World& world_;
+  std::vector<std::pair<TimePoint, Possibilities>> history_ = {{}};
+};
+
+}  // namespace ridgeway::simulation

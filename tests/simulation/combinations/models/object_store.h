@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "simulation/combinations/world.h"
+
+namespace ridgeway::simulation {
+
+// The storage servers: which shards have a file with each object, and whether a collector has freed
+// it.
+class ObjectStore {
+ public:
+  struct Object {
+    // The shards with such a file, live or in the trash, and since when each has been online with
+    // it.
+    std::map<ShardId, TimePoint> owners;
+    bool is_freed = false;
+  };
+
+  explicit ObjectStore(World& world);
+
+  const Object& GetObject(ObjectId id) { return objects_[id]; }
+
+  // Returns the path of a file that has `id`, or an empty string.
+  std::string FindOwnerPath(ObjectId id) const;
+
+  // An online shard has gained a file with the object, also by going online.
+  Signal<ObjectId, ShardView, ShardView> object_gained;
+  // It has lost the last one, also by a rename, a migration or the start of a recovery.
+  Signal<ObjectId, ShardView, ShardView> object_lost;
+  // The call has delivered the object. The collector frees it afterwards.
+  Signal<ObjectId, CallRecord> object_delivered;
+
+ private:
+  void UpdateOwners(const ShardView& before, const ShardView& after);
+  void FreeDeliveredObjects(const CallRecord& call);
+
+  World& world_;
+  std::map<ObjectId, Object> objects_;
+};
+
+}  // namespace ridgeway::simulation

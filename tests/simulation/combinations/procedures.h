@@ -1,0 +1,11 @@
+#pragma once
+
+#include "simulation/combinations/world.h"
+
+namespace ridgeway::simulation {
+
+// Deletes or purges all but one file of each shared object, as `garbage enable` and `admin
+// recover-shard` ask the operator to do.
+void RemoveSharingFiles(World& world, Actor& actor);
+
+}  // namespace ridgeway::simulation

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/garbage.pb.h"
+#include "protocol/namespace.pb.h"
+#include "protocol/recovery.pb.h"
+#include "protocol/transaction.pb.h"
+#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/combinations/signal.h"
+
+namespace ridgeway::simulation {
+
+// The checkers follow the objects on this storage server. Other locations only take memory.
+inline constexpr uint32_t kTrackedServer = 1;
+
+using ObjectId = uint64_t;
+
+struct EntryView {
+  std::string path;
+  bool is_directory = false;
+  uint64_t size = 0;
+  uint64_t version_counter = 0;
+  std::vector<ObjectId> objects;
+};
+
+struct IntentView {
+  pb::Intent intent;
+  TimePoint prepare_time;
+  std::vector<std::string> lock_paths;  // Empty for a cut and for a migration.
+  // What the commit adds. Each has the path of the renamed entry or of the migrating partition.
+  std::map<EntryId, EntryView> incoming_entries;
+
+  bool LocksPath(std::string_view path) const;
+};
+
+// The latest state that any replica of a shard has applied.
+struct ShardView {
+  ShardId id = 0;
+  LogIndex index = 0;
+  uint64_t term = 0;
+  NodeId node = kNoNode;  // The first that applied `index`.
+  std::vector<NodeId> voters;
+  pb::RecoveryState recovery;
+  pb::GarbageQueueHeader garbage;
+  std::map<EntryId, EntryView> entries;  // Live or in the trash.
+  std::vector<pb::Partition> partitions;
+  std::map<uint64_t, IntentView> intents;
+  std::map<uint64_t, pb::Transaction> transactions;
+
+  bool is_offline() const { return recovery.is_offline(); }
+  uint64_t incarnation() const { return recovery.incarnation(); }
+
+  // Returns the prepare time of the oldest intent that locks a path, or `now`. A change of the next
+  // step was decided no earlier.
+  TimePoint GetEarliestDecisionTime(TimePoint now) const;
+  bool HasLockOn(std::string_view path) const;
+};
+
+// Reads the committed state out of the replicas after every event. The checkers compare the answers
+// of the cluster with it, and the workloads choose existing paths from it.
+class StateObserver {
+ public:
+  StateObserver(Simulator& simulator, SimulatedCluster& cluster)
+      : simulator_(simulator), cluster_(cluster) {}
+
+  void PollReplicas();
+
+  // Forgets the shards that a recovered controller does not know.
+  void DropShardsAbove(ShardId last_shard);
+
+  const std::map<ShardId, ShardView>& shards() const { return shards_; }
+
+  void VisitEntries(
+      absl::FunctionRef<void(const ShardView&, EntryId, const EntryView&)> visit) const;
+
+  // Returns the paths of the owners of each object that has several.
+  std::map<ObjectId, std::vector<std::string>> FindSharedObjects() const;
+
+  // True if any shard has the entry, or an intent that would add it.
+  bool HasCopyOf(EntryId id) const;
+
+  bool IsCommitted(ShardId participant, const IntentView& intent) const;
+
+  // True if the shard has a leader and is online.
+  bool IsServing(ShardId shard) const;
+  bool AreAllShardsServing() const;
+
+  // When a node last started or exited, or a shard changed its leader or went online.
+  TimePoint last_transition_time() const { return last_transition_time_; }
+
+  // Gets a shard's previous view and its new one, which `shards` already has.
+  Signal<ShardView, ShardView> shard_changed;
+
+ private:
+  void UpdateShard(NodeId node, const raft::Group& group, const ShardState& state);
+
+  Simulator& simulator_;
+  SimulatedCluster& cluster_;
+  std::map<ShardId, ShardView> shards_;
+  uint64_t led_shard_mask_ = 0;
+  uint64_t topology_checksum_ = 0;
+  TimePoint last_transition_time_;
+};
+
+}  // namespace ridgeway::simulation
