@@ -53,6 +53,8 @@ Status RunSetHold(Session& session, bool is_held) {
       },
       kMaxWait);
   RIDGEWAY_RETURN_IF_ERROR(status.status());
+  // A new cluster of release 0.2.0 has version 0 until its controller's first periodic check.
+  status->set_feature_version(std::max<uint32_t>(status->feature_version(), kOldestFeatureVersion));
   status->mutable_versions()->set_is_upgrade_held(is_held);
   if (is_held && status->feature_version() >= kFeatureVersion) {
     PrintMessage(
