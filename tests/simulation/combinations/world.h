@@ -24,6 +24,9 @@ struct CommandRecord {
   std::string errors;
 
   bool has_succeeded() const { return exit_status == 0; }
+  bool IsSubcommand(std::string_view group, std::string_view name) const {
+    return arguments[0] == group && arguments[1] == name;
+  }
   bool HasArgument(std::string_view argument) const;
   bool HasError(std::string_view text) const { return errors.find(text) != std::string::npos; }
 };

@@ -8,8 +8,8 @@
 namespace ridgeway::simulation {
 namespace {
 
-// Reading, setting and listing quotas return limits, and an exact usage, that the path had at one
-// instant of the call. In an idle cluster the usage becomes exact.
+// Reading, setting and listing quotas return limits, and an exact usage, that the path had
+// during the call. In an idle cluster the usage becomes exact.
 class QuotaReadChecker final : public Feature {
  public:
   using Feature::Feature;
@@ -43,12 +43,15 @@ class QuotaReadChecker final : public Feature {
   }
 
  private:
-  static bool Matches(const Quota& quota, const QuotaSample& sample) {
+  static bool HasLimits(const Quota& quota, const QuotaSample& sample) {
     if (sample.is_moving) return true;
     const UsageCount limits{quota.limits.entry_count.value_or(UINT64_MAX),
                             quota.limits.size_bytes.value_or(UINT64_MAX)};
-    if (limits != sample.limits) return false;
-    return !quota.is_exact || sample.directory == 0 ||
+    return limits == sample.limits;
+  }
+
+  static bool HasUsage(const Quota& quota, const QuotaSample& sample) {
+    return !quota.is_exact || sample.is_moving ||
            (quota.entry_count >= sample.min_usage.entry_count &&
             quota.entry_count <= sample.max_usage.entry_count &&
             quota.size_bytes >= sample.min_usage.size_bytes &&
@@ -59,8 +62,11 @@ class QuotaReadChecker final : public Feature {
                   const std::optional<Quota>& result) {
     const Quota quota = result.value_or(Quota());
     const auto samples = model_->GetSamples(path, start);
-    if (std::ranges::any_of(samples, [&](const auto& item) { return Matches(quota, item.second); }))
-      return;
+    const auto has_held = [&](auto matches) {
+      return std::ranges::any_of(samples,
+                                 [&](const auto& item) { return matches(quota, item.second); });
+    };
+    if (has_held(HasLimits) && has_held(HasUsage)) return;
     const QuotaSample& last = samples.back().second;
     world_.Fail(
         "{} of {} returned after {:.6f} s {} of {} entries and {} of {} bytes (exact: {}), which "
@@ -73,8 +79,7 @@ class QuotaReadChecker final : public Feature {
   }
 
   void CheckListing(const CommandRecord& command) {
-    if (!command.HasArgument("quota") || !command.HasArgument("ls") || !command.has_succeeded())
-      return;
+    if (!command.IsSubcommand("quota", "ls") || !command.has_succeeded()) return;
     std::map<std::string, std::optional<Quota>> quotas;
     for (const auto line : absl::StrSplit(command.output, '\n', absl::SkipEmpty())) {
       const nlohmann::json json = nlohmann::json::parse(line);

@@ -20,7 +20,7 @@ class SharedObjectChecker final : public Feature {
 
  private:
   void RecordCommand(const CommandRecord& command) {
-    if (command.HasArgument("recover-shard") && command.HasArgument("admin")) {
+    if (command.IsSubcommand("admin", "recover-shard")) {
       is_recovery_waiting_ = command.HasError("share a location");
     }
   }

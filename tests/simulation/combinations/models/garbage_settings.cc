@@ -16,8 +16,8 @@ GarbageSettingsModel::GarbageSettingsModel(World& world) : world_(world) {
 }
 
 void GarbageSettingsModel::RecordCommand(const CommandRecord& command) {
-  const bool enables = command.HasArgument("enable");
-  if (!command.HasArgument("garbage") || (!enables && !command.HasArgument("disable"))) return;
+  const bool enables = command.IsSubcommand("garbage", "enable");
+  if (!enables && !command.IsSubcommand("garbage", "disable")) return;
   Possibilities settings = history_.back().second;
   settings.may_be_enabled = enables;
   settings.may_be_disabled = !enables;

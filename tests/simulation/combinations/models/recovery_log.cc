@@ -27,7 +27,7 @@ void RecoveryLog::RecordStates(const ShardView& before, const ShardView& after) 
 }
 
 void RecoveryLog::RecordReport(const CommandRecord& command) {
-  if (!command.HasArgument("admin") || !command.HasArgument("recover-shard")) return;
+  if (!command.IsSubcommand("admin", "recover-shard")) return;
   current_.accepts_freed_data |= command.HasArgument("--accept-freed-data");
   current_.includes_controller |= command.HasArgument("0");
   if (command.output.empty()) return;

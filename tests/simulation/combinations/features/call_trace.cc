@@ -68,7 +68,7 @@ class TracePrinter final : public Feature {
   }
 };
 
-const FeatureRegistration<TracePrinter> kRegistration("trace", 1);
+const FeatureRegistration<TracePrinter> kRegistration("call_trace", 1);
 
 }  // namespace
 }  // namespace ridgeway::simulation
