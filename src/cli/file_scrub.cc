@@ -15,6 +15,7 @@
 namespace ridgeway {
 namespace {
 
+constexpr uint32_t kScrubFeatureVersion = 6;
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 500ms;
 constexpr Duration kPollTimeout = 3s;
@@ -31,6 +32,9 @@ class ScrubPoller {
   void AddNode(const pb::NodeStatus& status, const ClientConfig& config) {
     Node& node = nodes_[status.id()];
     Result<std::unique_ptr<AsyncClient>> client = ConnectToNode(context_, status, config);
+    if (client.ok() && status.process().newest_feature_version() < kScrubFeatureVersion) {
+      client = Status(ErrorCode::kVersionMismatch, "its release cannot read them back");
+    }
     if (!client.ok()) {
       node.reply = client.status();
       return;
