@@ -117,6 +117,10 @@ pb::SkippedIds ChooseSkippedIds(const ClusterMap& map, const pb::ControllerRecov
   skipped.set_last_node(skipped.first_node() + kSkippedNodeIdCount - 1 +
                         GetSkippedSeconds(recovery.time_s()) * kSkippedNodeIdsPerSecond);
   skipped.set_first_shard(map.GetShardCount() + 1);
+  if (IsBugInjected("controller_recovery_crashes_and_reuses_ids")) {
+    skipped.set_last_node(skipped.first_node() - 1);
+    skipped.set_first_shard(UINT32_MAX);
+  }
   return skipped;
 }
 

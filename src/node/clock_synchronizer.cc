@@ -88,6 +88,10 @@ Duration ClockSynchronizer::GetWallTime(TimePoint now) const {
 }
 
 std::optional<TimeBounds> ClockSynchronizer::GetWallTimeBounds(TimePoint now) const {
+  if (IsBugInjected("expiry_uses_issue_time")) {
+    const Duration issue_time = GetIssueTimeUs(now) * 1us;
+    return TimeBounds{issue_time, issue_time};
+  }
   if (!attribution_.IsScopeCurrent()) return std::nullopt;  // The map changed after the estimate.
   if (attribution_.IsLastHost() && !IsBugInjected("last_host_trusts_its_clock")) {
     return TimeBounds{.latest = kDistantFuture, .steady_duration = now - issue_time_stepped_at_};
@@ -209,7 +213,8 @@ void ClockSynchronizer::AddReading(NodeId sender, const pb::ClockAnswer& answer)
              .wall_time = Duration(answer.wall_time_ns()),
              .round_trip = round_trip};
   // The nodes of a host that is cut off must not keep each other synchronized.
-  const bool is_independent = has_replayed_logs_ && !attribution_.SharesLocalClock(sender);
+  const bool is_independent = (has_replayed_logs_ && !attribution_.SharesLocalClock(sender)) ||
+                              IsBugInjected("expiry_uses_issue_time");
   ExtendSynchronization(
       now - round_trip +
       (is_independent ? kReadingLifetime : Duration(answer.synchronization_lifetime_ns())));
@@ -293,7 +298,8 @@ void ClockSynchronizer::EstimateWallTime() {
   const bool clocks_disagree = medians.upper - medians.lower > kMaxClockSkew;
   if (clocks_disagree) RIDGEWAY_COVER("clock.tie_broken");
   const bool has_other_clock = votes.size() >= 2;
-  const bool keeps_estimate = confirmed_offset && !has_other_clock && !attribution_.IsOnlyNode();
+  const bool keeps_estimate = confirmed_offset && !has_other_clock && !attribution_.IsOnlyNode() &&
+                              !IsBugInjected("expiry_uses_issue_time");
   wall_offset_ = keeps_estimate ? *confirmed_offset : break_tie(medians);
   const auto agrees = [this](Duration offset) {
     return abs(offset - wall_offset_) <= kMaxClockSkew;
@@ -302,7 +308,7 @@ void ClockSynchronizer::EstimateWallTime() {
       (confirmed_offset && agrees(*confirmed_offset)) || std::ranges::count_if(votes, agrees) >= 2;
   is_tied_ = clocks_disagree && !is_confirmed_;
   const bool has_enough_clocks = has_other_clock || LeadsWithoutOtherClocks();
-  has_wall_time_ |= is_confirmed_ || has_enough_clocks;
+  has_wall_time_ |= is_confirmed_ || has_enough_clocks || IsBugInjected("expiry_uses_issue_time");
   // The nodes of one host must not make their clock the evidence for a later tie.
   if (has_enough_clocks) {
     const int64_t time_us = (now.time_since_epoch() + std::min(medians.lower, wall_offset_)) / 1us;

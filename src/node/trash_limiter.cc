@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/injected_bug.h"
 #include "controller/call_reply.h"
 #include "protocol/garbage_messages.h"
 #include "shard/state/shard_state.h"
@@ -66,6 +67,21 @@ void TrashLimiter::EnforceLimits(const std::vector<raft::GroupStatus>& groups, i
     if (max_state_bytes) SelectByRequestedSize(*replica, *max_state_bytes);
   }
   RelieveShortage(SurveyReplicas(groups), free_bytes);
+  if (IsBugInjected("trash_purged_with_free_memory") && memory_limit_bytes_ != 0) {
+    std::vector<const Replica*> replicas;
+    uint64_t trash_bytes = 0;
+    for (const auto& [id, member] : replicas_.members()) {
+      if (member->replica == nullptr) continue;
+      replicas.push_back(member->replica.get());
+      trash_bytes += member->replica->trash_index().total().memory_bytes;
+    }
+    const uint64_t max_bytes =
+        std::cmp_less(free_bytes, memory_limit_bytes_ / 100) ? 0 : memory_limit_bytes_ / 10;
+    if (trash_bytes > max_bytes) {
+      SelectByMemory(replicas, trash_bytes - max_bytes, kShortageReason,
+                     PurgeHorizon::kAfterCollection);
+    }
+  }
   for (auto& [shard, request] : std::exchange(unsent_requests_, {})) {
     SendRequest(shard, std::move(request));
   }

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/injected_bug.h"
 #include "protocol/garbage_messages.h"
 #include "recovery/stale_copies.h"
 #include "runtime/cluster_time.h"
@@ -56,6 +57,7 @@ Result<FileScan> ScanFiles(InventoryCut& cut, const pb::ShardInventory& inventor
 
 Result<FreedLocations> FreedLocations::Read(InventoryCut& cut) {
   FreedLocations freed;
+  if (IsBugInjected("recovery_revives_freed_files")) return freed;
   freed.may_lack_settings_ = cut.offline_shards().size() == cut.shard_count();
   std::map<ShardId, pb::InventoryRequest> requests;
   for (ShardId shard = kFirstShard; shard <= cut.shard_count(); ++shard) {

@@ -68,6 +68,7 @@ Result<RepairPlan> PlanOfflineDuplicateRemoval(InventoryCut& cut, const Partitio
   std::map<EntryId, const EntryCopy*> newest_copies;
   for (const EntryCopy& copy : entries) {
     const EntryCopy*& newest = newest_copies[copy.address.id()];
+    if (newest != nullptr && IsBugInjected("recovery_erases_last_copies")) continue;
     if (newest == nullptr || RankCopy(graph, *newest) < RankCopy(graph, copy)) newest = &copy;
   }
   // Equal files come last, so that they stay in the copy of their directory that is kept.
@@ -126,7 +127,7 @@ Result<RepairPlan> PlanStaleCopyRemoval(InventoryCut& cut, const PartitionGraph&
   RIDGEWAY_ASSIGN_OR_RETURN(plan, PlanNextRemoval(cut, graph, online_ids));
   if (plan.repairs.empty()) return std::move(plan);
   RIDGEWAY_ASSIGN_OR_RETURN(ids, FindLastCopies(cut, plan, online_ids));
-  if (ids.empty()) return std::move(plan);
+  if (ids.empty() || IsBugInjected("recovery_erases_last_copies")) return std::move(plan);
   return PlanSalvage(cut, ids);
 }
 

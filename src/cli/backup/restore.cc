@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/injected_bug.h"
 #include "cli/backup/backup_quotas.h"
 #include "cli/backup/cluster_metadata.h"
 #include "cli/backup/duplicate_trees.h"
@@ -78,7 +79,7 @@ Result<VerifiedBackup> VerifyAndSearch(const BackupReader& backup, const Restore
     const bool is_first_pass = verified.source == nullptr;
     const auto visit = [&](const EntryRecord& record) {
       if (is_first_pass) RIDGEWAY_RETURN_IF_ERROR(visit_record(record));
-      if (!compares_locations) return Status();
+      if (!compares_locations || IsBugInjected("restore_adds_second_owner")) return Status();
       return visit_owner(GetParentPath(record.path), GetBaseName(record.path), record.locations);
     };
     RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/injected_bug.h"
 #include "base/path.h"
 #include "cli/backup/backup_quotas.h"
 #include "cli/backup/backup_reader.h"
@@ -75,7 +76,7 @@ Result<std::unique_ptr<ClusterCut>> BeginCutAfterPositions(Session& session, boo
       if (shard.is_skipped) skipped_shards.insert(shard.id);
       is_complete &= shard.is_skipped || positions.next_sequences().contains(shard.id);
     }
-    if (is_complete) return std::move(cut);
+    if (is_complete || IsBugInjected("restore_accepts_freed_data")) return std::move(cut);
     cut.reset();
     // The nodes compare their clocks once a second.
     if (attempt_count > 0) GetEnvironment().Sleep(1s);

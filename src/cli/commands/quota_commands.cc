@@ -2,6 +2,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "base/injected_bug.h"
 #include "base/trash_path.h"
 #include "cli/commands/commands.h"
 #include "cli/garbage/garbage_control.h"
@@ -85,6 +86,7 @@ Status ListShardQuotas(Session& session, ShardId shard, QuotaMap& quotas,
     RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
     migration_counts.emplace(shard, reply.relay().migration_count());
     for (const pb::Quota& quota : reply.relay().imported_quotas()) {
+      if (IsBugInjected("quota_listing_misses_migration")) break;
       if (!IsTrashPath(quota.path())) quotas.try_emplace(quota.path(), ToQuota(quota));
     }
     if (reply.relay().quotas().empty()) return Status();
@@ -110,7 +112,10 @@ Status RunList(Session& session, const QuotaArguments& /*arguments*/) {
           AddContext(fmt::format("shard {}", reply.shard()),
                      ListShardQuotas(session, reply.shard(), quotas, migration_counts)));
     }
-    if (migration_counts.size() == previous_size) break;
+    if (migration_counts.size() == previous_size ||
+        IsBugInjected("quota_listing_misses_migration")) {
+      break;
+    }
   }
   return PrintQuotas(session, quotas);
 }

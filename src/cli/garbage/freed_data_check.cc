@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/injected_bug.h"
 #include "runtime/cluster_time.h"
 
 namespace ridgeway {
@@ -47,6 +48,19 @@ Status CheckSettingsAreKnown(const pb::GarbagePositions& positions, uint64_t lat
       lost_record));
 }
 
+// A file of the backup releases its locations after the backup's position.
+Status CheckNothingWasDelivered(const pb::GarbagePositions& positions, const GarbageReplies& queues,
+                                bool is_same_cluster) {
+  for (const pb::GarbageReply& queue : queues) {
+    const uint64_t position =
+        is_same_cluster ? GetShardValue(positions.next_sequences(), queue.shard()) : 0;
+    if (queue.header().deliverable_end() <= position) continue;
+    return MakeRefusal(
+        fmt::format("shard {} has delivered garbage that is newer than the backup", queue.shard()));
+  }
+  return {};
+}
+
 }  // namespace
 
 pb::GarbagePositions MakeGarbagePositions(const GarbageReplies& queues) {
@@ -67,6 +81,13 @@ pb::GarbagePositions MakeGarbagePositions(const GarbageReplies& queues) {
 Status CheckNoDataWasFreed(const pb::GarbagePositions& positions, const GarbageReplies& queues,
                            bool is_same_cluster) {
   const pb::GarbageSettings settings = GetNewestSettings(queues);
+  if (IsBugInjected("restore_accepts_freed_data")) {
+    const pb::GarbageSettings& checked = is_same_cluster ? settings : positions.settings();
+    if (checked.enabled() && positions.wall_time_us() != 0) {
+      RIDGEWAY_RETURN_IF_ERROR(CheckAge(positions, queues, checked.delay_s()));
+    }
+    return CheckNothingWasDelivered(positions, queues, is_same_cluster);
+  }
   // A recovery may have lost a shard's record of its deliveries, or have set its sequences back.
   const bool has_recovered_shard =
       is_same_cluster && std::ranges::any_of(queues, [&](const pb::GarbageReply& queue) {
@@ -90,15 +111,7 @@ Status CheckNoDataWasFreed(const pb::GarbagePositions& positions, const GarbageR
     RIDGEWAY_RETURN_IF_ERROR(
         CheckSettingsAreKnown(positions, settings.inherited_version(), "the earlier cluster"));
   }
-  // A file of the backup releases its locations after the backup's position.
-  for (const pb::GarbageReply& queue : queues) {
-    const uint64_t position =
-        is_same_cluster ? GetShardValue(positions.next_sequences(), queue.shard()) : 0;
-    if (queue.header().deliverable_end() <= position) continue;
-    return MakeRefusal(
-        fmt::format("shard {} has delivered garbage that is newer than the backup", queue.shard()));
-  }
-  return {};
+  return CheckNothingWasDelivered(positions, queues, is_same_cluster);
 }
 
 }  // namespace ridgeway

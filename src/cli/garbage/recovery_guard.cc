@@ -1,9 +1,13 @@
 #include "cli/garbage/recovery_guard.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/injected_bug.h"
 #include "base/path.h"
 #include "cli/cut/cluster_cut.h"
+#include "cli/cut/cut_walker.h"
 #include "cli/garbage/live_locations.h"
 #include "shard/recovery/suspension.h"
 
@@ -12,6 +16,24 @@ namespace {
 
 constexpr SharingLimits kReportLimits{.listed_location_count = 100'000,
                                       .additional_path_count = 100'000};
+
+// Only injected bugs call this. Returns the object and the server of each location.
+Result<std::set<std::pair<uint64_t, uint32_t>>> ReadLocationsOfRecoveredShards(Session& session) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  const auto is_recovered = [&](const pb::GroupStatus& shard) {
+    return std::ranges::any_of(queues, [&](const pb::GarbageReply& queue) {
+      return queue.shard() == shard.id() && queue.incarnation() > 0;
+    });
+  };
+  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session, is_recovered));
+  std::set<std::pair<uint64_t, uint32_t>> locations;
+  const auto add_locations = [&](std::string_view, std::string_view, const Entry& entry) {
+    for (const Location& item : entry.locations) locations.emplace(item.object, item.server);
+    return Status();
+  };
+  RIDGEWAY_RETURN_IF_ERROR(WalkPartialCut(*cut, add_locations).status());
+  return locations;
+}
 
 }  // namespace
 
@@ -52,11 +74,27 @@ Result<LocationConflicts> RecoveryGuard::FindLocationConflicts(
     });
   };
   RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocations(walk_owners, kReportLimits));
+  if (IsBugInjected("recovery_hides_shared_locations") && !settings.enabled()) return conflicts;
+  if (IsBugInjected("recovery_forgets_moved_shared_location")) {
+    RIDGEWAY_ASSIGN_OR_RETURN(recovered, ReadLocationsOfRecoveredShards(session_));
+    shared.count -= std::erase_if(shared.listed, [&](const SharedLocation& item) {
+      return !recovered.contains({item.location.object, item.location.server});
+    });
+  }
   conflicts.shared = std::move(shared);
   return conflicts;
 }
 
 Status RecoveryGuard::ResumeDelivery() {
+  if (IsBugInjected("recovery_loses_garbage_state")) {
+    RIDGEWAY_ASSIGN_OR_RETURN(ends, WaitForQueueEnds(session_));
+    RIDGEWAY_ASSIGN_OR_RETURN(recovered, ReadLocationsOfRecoveredShards(session_));
+    const auto is_live = [&](const Location& item) {
+      return recovered.contains({item.object, item.server});
+    };
+    RIDGEWAY_RETURN_IF_ERROR(CancelLiveLocations(session_, is_live, ends).status());
+    return ResumeGarbageDelivery(session_, kRecoverySuspension);
+  }
   RIDGEWAY_RETURN_IF_ERROR(CancelLocationsOfExistingFiles(session_));
   return ResumeGarbageDelivery(session_, kRecoverySuspension);
 }

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/injected_bug.h"
 #include "base/name_hash.h"
 #include "cli/environment.h"
 #include "cli/garbage/freed_data_check.h"
@@ -90,7 +91,8 @@ Status RestoreGuard::ObserveQueues(bool restores_settings) {
     return queue.header().settings().enabled() || queue.header().location_count() > 0 ||
            queue.has_unqueued_trees();
   };
-  may_deliver_ = final_settings_.enabled() || HasSuspension(queues, kSearchSuspension) ||
+  may_deliver_ = (final_settings_.enabled() && !IsBugInjected("restore_adds_second_owner")) ||
+                 HasSuspension(queues, kSearchSuspension) ||
                  std::ranges::any_of(queues, may_deliver);
   return {};
 }
@@ -168,7 +170,12 @@ Result<QueueEnds> RestoreGuard::SuspendAndSearchQueues(std::string_view reason_p
     if (earlier_reason == reason || !earlier_reason.starts_with(reason_prefix)) continue;
     RIDGEWAY_RETURN_IF_ERROR(ResumeAfterInterruption(session_, earlier_reason));
   }
-  const QueueEnds ends = GetEndsAtSuspension(queues, reason);
+  QueueEnds ends = GetEndsAtSuspension(queues, reason);
+  if (IsBugInjected("restore_accepts_freed_data") && is_same_cluster_) {
+    for (const auto& [shard, position] : metadata_.garbage().next_sequences()) {
+      if (ends[shard] <= position) ends.erase(shard);
+    }
+  }
   bool is_any_queued = false;
   RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(
       session_, ends, [&](const Location& location) { is_any_queued |= is_restored(location); }));

@@ -1,6 +1,7 @@
 #include "client/routing/router.h"
 
 #include "base/coverage.h"
+#include "base/injected_bug.h"
 #include "base/path.h"
 #include "base/prefetch.h"
 #include "client/routing/shared_scopes.h"
@@ -370,7 +371,7 @@ bool Router::ApplyReply(Call& call, const Reply& reply) {
   for (const pb::Route& route : update.shard_routes()) {
     if (route.prefix().size() <= call.progress.max_redirect_prefix_bytes) continue;
     call.progress.max_redirect_prefix_bytes = route.prefix().size();
-    call.progress.is_redirect_deeper = true;
+    call.progress.is_redirect_deeper = !IsBugInjected("trash_redirects_back_off");
   }
   if (++call.progress.redirect_count >= kGuidedRedirectCount) {
     RIDGEWAY_COVER("client.guided_redirect");

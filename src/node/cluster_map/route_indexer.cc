@@ -1,5 +1,7 @@
 #include "node/cluster_map/route_indexer.h"
 
+#include "base/injected_bug.h"
+
 namespace ridgeway {
 
 void RouteIndexer::OnDeltaApplied(const pb::MapDelta& delta) {
@@ -43,7 +45,9 @@ void RouteIndexer::UpdateFirstStaleRoute() {
 size_t RouteIndexer::CompareFirstReplacedShard() {
   const auto [shard, previous] = *replaced_shards_.begin();
   replaced_shards_.erase(replaced_shards_.begin());
-  const ClusterMap::ShardRoutes& current = map_.GetShardRoutes(shard);
+  const ClusterMap::ShardRoutes& current =
+      IsBugInjected("controller_recovery_crashes_and_reuses_ids") ? *map_.routes().at(shard)
+                                                                  : map_.GetShardRoutes(shard);
   if (previous == nullptr || previous->version != current.version ||
       previous->part_count != current.part_count) {
     for (const pb::Route& route : table_.GetShardRoutes(shard)) MarkStale(shard, route);

@@ -190,7 +190,8 @@ pb::SequenceRange GarbageService::FindPage(uint64_t first, uint64_t end) const {
 
 pb::SequenceRange GarbageService::FindDeliverablePage() const {
   if (queue().is_suspended() && !IsBugInjected("garbage_ignores_suspension")) return {};
-  const uint64_t end = GetReadableEnd();
+  const uint64_t end =
+      IsBugInjected("backlog_keeps_old_garbage_delay") ? replicated_end_ : GetReadableEnd();
   pb::SequenceRange page = FindPage(cursor_, end);
   if (GetSize(page) == 0) page = FindPage(0, end);
   if (page.first() < delivered_end_) page.set_end(std::min(page.end(), delivered_end_));

@@ -1,5 +1,6 @@
 #include "shard/garbage/garbage_timestamper.h"
 
+#include "base/injected_bug.h"
 #include "namespace/timestamp_list.h"
 
 namespace ridgeway {
@@ -50,9 +51,9 @@ void GarbageTimestamper::ProposeTimestamp() {
   DateUnrecordedLocations();
   const pb::GarbageQueueHeader& header = context_.state.name_space.store().garbage_queue().header();
   const int64_t now_us = context_.node.time.GetIssueTimeUs(context_.loop.Now());
-  const int64_t interval_us =
-      std::min<int64_t>(header.settings().delay_s() * 1'000'000 / GarbageQueue::kTimestampsPerDelay,
-                        kMaxInterval / 1us);
+  const int64_t interval_us = std::min<int64_t>(
+      header.settings().delay_s() * 1'000'000 / GarbageQueue::kTimestampsPerDelay,
+      IsBugInjected("backlog_keeps_old_garbage_delay") ? INT64_MAX : kMaxInterval / 1us);
   const std::optional<TimeBounds> bounds =
       context_.node.time.GetWallTimeBounds(context_.loop.Now());
   if (!bounds || now_us < GetLastTimestamp(header).time_us() + interval_us) {

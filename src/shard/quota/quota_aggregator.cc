@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/injected_bug.h"
 #include "namespace/quota.h"
 
 namespace ridgeway {
@@ -265,6 +266,7 @@ bool QuotaAggregator::SumReplies(TimePoint now) {
 void QuotaAggregator::VerifySum(bool is_consistent) {
   if (is_consistent && unverified_sum_ && unverified_sum_->round == round_) return;
   const RoundSum latest{latest_usage_, round_};
+  if (IsBugInjected("quota_ignores_renames_in_transit")) unverified_sum_ = latest;
   is_exact_ = is_consistent && unverified_sum_.has_value();
   const RoundSum verified = is_exact_ ? unverified_sum_.value_or(latest) : latest;
   usage_ = verified.usage;

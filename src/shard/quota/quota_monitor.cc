@@ -1,5 +1,6 @@
 #include "shard/quota/quota_monitor.h"
 
+#include "base/injected_bug.h"
 #include "shard/state/quota_ceiling.h"
 
 namespace ridgeway {
@@ -18,6 +19,7 @@ pb::QuotaRestriction MakeRestriction(const ShardState& state, const QuotaAggrega
                                      const Partition& partition) {
   pb::QuotaRestriction restriction = aggregator.restriction();
   restriction.clear_limits();
+  if (IsBugInjected("quota_lapses_without_its_shard")) return restriction;
   if (HasLimit(aggregator.limits()) && !HoldsWholeSubtree(partition)) {
     *restriction.mutable_limits() = aggregator.limits();
     const std::optional<Usage> share = aggregator.ComputeShare();

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/coverage.h"
+#include "base/injected_bug.h"
 #include "shard/state/quota_ceiling.h"
 
 namespace ridgeway {
@@ -80,13 +81,23 @@ void RestrictionUpdater::HandlePoll(const pb::QuotaPoll& poll, Task done) {
     return done();
   }
   contact.on_updated = std::move(done);
+  if (IsBugInjected("quota_keeps_stale_restrictions") && allowance != Allowance::kTooLarge) {
+    pb::ShardCommand command =
+        MakeRestrictionCommand(context_.state.name_space.partitions(), poll.path());
+    pb::QuotaRestriction& restriction =
+        *command.mutable_quota()->mutable_poll()->mutable_restriction() = poll.restriction();
+    restriction.clear_share();
+    return LogRestriction(command);
+  }
   QueryOwner(poll.path());
 }
 
 void RestrictionUpdater::QuerySilentQuotas() {
   const TimePoint now = context_.loop.Now();
   const auto is_silent = [now](const auto& item) {
-    return !item.second.is_updating && now - item.second.time >= kMaxPollInterval;
+    return !item.second.is_updating &&
+           now - item.second.time >=
+               (IsBugInjected("quota_keeps_stale_restrictions") ? Duration(15s) : kMaxPollInterval);
   };
   std::set<std::string> restricted_paths;
   context_.state.name_space.partitions().VisitBelow("/", [&](const Partition& partition) {
@@ -97,6 +108,11 @@ void RestrictionUpdater::QuerySilentQuotas() {
   });
   for (const std::string& path : restricted_paths) {
     const auto contact = contacts_.try_emplace(path, QuotaContact{now}).first;
+    if (IsBugInjected("quota_keeps_stale_restrictions")) {
+      if (!is_silent(*contact)) continue;
+      commands_.Run(MakeRestrictionCommand(context_.state.name_space.partitions(), path), nullptr);
+      continue;
+    }
     if (contact->second.has_timed_out) LogEstimate(path);
     if (is_silent(*contact)) QueryOwner(path);
   }

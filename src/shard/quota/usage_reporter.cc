@@ -1,6 +1,7 @@
 #include "shard/quota/usage_reporter.h"
 
 #include "base/coverage.h"
+#include "base/injected_bug.h"
 #include "base/path.h"
 #include "namespace/quota.h"
 #include "shard/coordination/preparation.h"
@@ -35,6 +36,16 @@ void UsageReporter::HandlePoll(const pb::QuotaPoll& poll, ShardReplyCallback res
   polled.quota_expiry_time = now + kQuotaLifetime;
   polled.exceeds_garbage_share = poll.exceeds_garbage_share();
   if (polled.exceeds_garbage_share) garbage_refusal_end_time_ = polled.quota_expiry_time;
+  if (IsBugInjected("quota_ignores_renames_in_transit")) {
+    pb::ShardReply reply = SumPartitions(poll);
+    pb::QuotaPollReply& sum = *reply.mutable_quota_poll();
+    sum.clear_transferred_usage();
+    sum.clear_transfer_version();
+    sum.clear_increase_count();
+    sum.clear_decrease_count();
+    if (!sum.is_exact()) counter_.StartCount();
+    return respond(reply);
+  }
   if (poll.pauses_transfers() && now >= polled.next_pause_time) {
     RIDGEWAY_COVER("quota.pauses_transfers");
     polled.pause_end_time = now + pause;
@@ -87,7 +98,7 @@ pb::ShardReply UsageReporter::SumPartitions(const pb::QuotaPoll& poll) {
     if (queued_bytes > 0 && FindNearestQuota(partition) == path) garbage_bytes += queued_bytes;
     // The destination of a held partition may have received an earlier restriction.
     sum.set_is_exact(sum.is_exact() && partition.quota && partition.quota->is_exact() &&
-                     !partition.outgoing.held);
+                     (!partition.outgoing.held || IsBugInjected("quota_keeps_stale_restrictions")));
     sum.set_tiling_checksum(sum.tiling_checksum() + ComputeTilingChecksum(partition));
   });
   if (has_estimate) usage += context_.state.handovers.GetUncountedUsage(path);

@@ -245,7 +245,10 @@ CommandResult ApplyPrepare(ShardState& state, const pb::Intent& intent) {
   if (is_new && intent.has_subtree()) CancelHandovers(state.name_space, intent.subtree().prefix());
   if (is_new && state.name_space.partitions().size() == 0) {
     GarbageQueue& queue = state.name_space.store().garbage_queue();
-    if (intent.staged().has_recovery_suspension()) queue.Suspend(kRecoverySuspension);
+    if (intent.staged().has_recovery_suspension() &&
+        !IsBugInjected("new_shard_ignores_recovery_suspension")) {
+      queue.Suspend(kRecoverySuspension);
+    }
     for (const std::string& reason : intent.staged().inherited_suspensions()) queue.Suspend(reason);
   }
   const pb::Intent& stored =

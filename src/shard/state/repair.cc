@@ -142,11 +142,13 @@ void SalvageEntry(ShardState& state, const pb::EntryAddress& entry) {
 }
 
 void ConfigureGarbage(GarbageQueue& queue, const pb::GarbageQueueHeader& header) {
+  if (IsBugInjected("recovery_loses_garbage_state")) return;
   queue.Configure(header.settings());
   for (const std::string& reason : header.suspensions()) queue.Suspend(reason);
 }
 
 void SkipFileVersions(pb::RecoveryState& recovery) {
+  if (IsBugInjected("recovery_reissues_versions")) return;
   recovery.set_version_increment(recovery.version_increment() + tree::kRecoveredVersionIncrement);
   recovery.clear_unraised_ranges();
 }
@@ -280,7 +282,7 @@ void SkipNumbersByTime(ShardState& state, const pb::BeginRecovery& begin) {
     remaining_count -= count;
   }
   state.name_space.store().SkipGarbageSequences(seconds * kSkippedNumbersPerSecond);
-  if (begin.is_new_shard()) return;
+  if (begin.is_new_shard() || IsBugInjected("recovery_reissues_versions")) return;
   state.recovery.set_version_increment(state.recovery.version_increment() +
                                        tree::kRecoveredVersionIncrement +
                                        seconds * tree::kVersionOffsetUnit);
@@ -322,7 +324,9 @@ void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
   recovery.set_is_offline(true);
   state.name_space.store().garbage_queue().Suspend(kRecoverySuspension);
   // The lost part of the log may have restored a tree. The next leader dates all trees again.
-  if (begin.restarts_trash_retention()) state.name_space.ClearTrashTimestamps();
+  if (begin.restarts_trash_retention() && !IsBugInjected("recovery_purges_restored_tree")) {
+    state.name_space.ClearTrashTimestamps();
+  }
   // A client may still retry a write that the lost part of the log has executed.
   if (IsBugInjected("recovery_keeps_earlier_writes")) return;
   state.retries.AdvanceWatermark(begin.issue_time_us());

@@ -24,6 +24,7 @@ pb::Transaction& ShardState::BeginTransaction(int64_t issued_at_us) {
 
 const pb::Intent& ShardState::AddIntent(pb::Intent intent) {
   intent.set_id(++last_intent_id);
+  if (IsBugInjected("garbage_setting_overtakes_purge")) intent.clear_queues_garbage();
   // The client may get its answer, and the settings may change, before this shard commits.
   if (intent.has_queues_garbage()) {
     intent.set_queues_garbage(name_space.store().garbage_queue().is_enabled());
