@@ -9,7 +9,7 @@ from documentation import Page, list_manual_paths
 
 # The blocks of these pages and sections list independent commands.
 EXAMPLE_LISTS = {"benchmark.md", "testing.md", "verify.md", "balancer.md", "clients.md",
-                 "configuration.md", "operations.md#Rotate keys"}
+                 "operations.md#Rotate keys"}
 
 # No program is found, so each call goes to the handler, which counts it in the file `calls`.
 PROGRAM_MOCKS = """

@@ -52,6 +52,15 @@ Status CheckServiceAccount(const std::string& directory) {
                             QuoteText(directory), kServiceAccountName));
 }
 
+bool HasNewNodeOptions(const HostOptions& options) {
+  const HostOptions defaults;
+  return !options.credentials_file.empty() || !options.seeds.empty() ||
+         !options.addresses.listen_host.empty() || !options.addresses.advertise_host.empty() ||
+         !options.failure_domain.empty() || options.base_port != defaults.base_port ||
+         options.metrics_host != defaults.metrics_host || options.memory_limit_mib > 0 ||
+         options.pins_nodes || options.replica_count != defaults.replica_count;
+}
+
 Status CheckNewNodeOptions(const HostOptions& options, uint32_t node_count) {
   if (options.credentials_file.empty()) return MakeArgumentError("new nodes need --credentials");
   if (options.seeds.empty() && !options.bootstrap) {
@@ -147,9 +156,7 @@ Result<NodeSet> ConfigureHost(const HostOptions& options) {
   std::filesystem::create_directories(options.directory);
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, NodeSet::Open(options.directory));
   const size_t existing_count = nodes.ListNodes().size();
-  if (existing_count > 0 && !options.credentials_file.empty()) {
-    PrintMessage(fmt::format("{} existing nodes keep their node.toml", existing_count));
-  }
+  if (HasNewNodeOptions(options)) nodes.ReportUnchangedNodes();
   const uint32_t node_count =
       options.node_count.value_or(existing_count == 0 ? CountCoresWithinQuota() : 0);
   if (options.bootstrap && !nodes.IsBootstrapped()) {

@@ -120,6 +120,10 @@ Status PrepareCluster(const NodeSet& nodes, const LocalClusterOptions& options) 
     RIDGEWAY_RETURN_IF_ERROR(
         InitializeCluster(nodes.path(), options.base_port.value_or(kDefaultBasePort), last_number));
   }
+  if (options.memory_limit_mib > 0 || options.pins_nodes ||
+      options.replica_count != LocalClusterOptions().replica_count) {
+    nodes.ReportUnchangedNodes();
+  }
   // Without --nodes, a node whose directory was deleted stays deleted.
   RIDGEWAY_RETURN_IF_ERROR(
       ConfigureNodes(nodes, options, options.node_count ? 1 : highest_number + 1, last_number));

@@ -59,6 +59,15 @@ bool NodeSet::IsBootstrapped() const {
   return std::filesystem::exists(path_ / kBootstrapMarkerName);
 }
 
+void NodeSet::ReportUnchangedNodes() const {
+  const size_t node_count = ListNodes().size();
+  if (node_count == 0) return;
+  PrintMessage(fmt::format(
+      "{} existing nodes keep their node.toml: the options apply only to new nodes, and "
+      "--replicas only to a new cluster",
+      node_count));
+}
+
 Status NodeSet::BootstrapOnce(uint32_t initial_node_count, uint32_t replica_count) const {
   if (IsBootstrapped()) return Status();
   if (std::ranges::any_of(ListNodes(), &NodeDirectory::HasData)) {

@@ -39,6 +39,9 @@ class NodeSet {
 
   bool IsBootstrapped() const;
 
+  // Tells the user that the command's options do not change the existing nodes, if there are any.
+  void ReportUnchangedNodes() const;
+
   // Makes node 1 the first node of a new cluster, unless that was done in this directory before.
   Status BootstrapOnce(uint32_t initial_node_count, uint32_t replica_count) const;
 
