@@ -157,10 +157,7 @@ void GarbageQueue::Scan(uint64_t first, uint64_t end, const EntryTree& tree,
 }
 
 void GarbageQueue::SkipSequences(uint64_t count, EntryTree& tree) {
-  if (IsBugInjected("recovery_loses_garbage_state") ||
-      IsBugInjected("restore_accepts_freed_data")) {
-    return;
-  }
+  if (IsBugInjected("recovery_loses_garbage_state")) return;
   FlushTail(tree);
   header_.set_next_sequence(header_.next_sequence() + count);
 }

@@ -87,6 +87,7 @@ void RestrictionUpdater::HandlePoll(const pb::QuotaPoll& poll, Task done) {
     pb::QuotaRestriction& restriction =
         *command.mutable_quota()->mutable_poll()->mutable_restriction() = poll.restriction();
     restriction.clear_share();
+    contact.is_updating = true;
     return LogRestriction(command);
   }
   QueryOwner(poll.path());
