@@ -145,13 +145,14 @@ Status RecordRestoreEvent(Session& session, std::string_view file_path, const Re
 
 Status CreateEntries(Session& session, const BackupReader& backup, const RestoreScope& scope,
                      TrashStaging& trash, RestoredLocations& locations, ImportOptions options,
-                     std::atomic<bool>& has_unknown_outcome) {
+                     CreateOutcomes& outcomes) {
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
   options.on_create_result = [&](const EntryRecord& record, ErrorCode code) {
     const bool exists = code == ErrorCode::kOk || code == ErrorCode::kExists;
-    if (exists) locations.MarkCreated(record);
-    if (code == ErrorCode::kOutcomeUnknown) has_unknown_outcome = true;
+    if (code == ErrorCode::kOk) locations.MarkCreated(record);
+    if (code == ErrorCode::kExists) outcomes.has_existing_path = true;
+    if (code == ErrorCode::kOutcomeUnknown) outcomes.has_unknown_outcome = true;
     if (!exists) trash.AddMissingFile(record.path);
   };
   Status skipped_entry_status;         // With --keep-going.
@@ -230,7 +231,7 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
     adds_owners |= has_restored_owner;
   }
 
-  std::atomic<bool> has_unknown_outcome = false;
+  CreateOutcomes outcomes;
   const auto restore_entries = [&]() -> Status {
     RIDGEWAY_RETURN_IF_ERROR(RecordRestoreEvent(session, backup.path(), scope));
     if (is_whole_backup) {
@@ -239,15 +240,15 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
     }
     TrashStaging trash(scope.trash_staging_path, verified.source->GetStagedTrees(),
                        verified.source->skipped_trees());
-    return AddContext("the restore is incomplete",
-                      CreateEntries(session, backup, scope, trash, locations, request.import,
-                                    has_unknown_outcome));
+    return AddContext(
+        "the restore is incomplete",
+        CreateEntries(session, backup, scope, trash, locations, request.import, outcomes));
   };
   RIDGEWAY_RETURN_IF_ERROR(guard.GuardSharedLocations(adds_owners, [&] {
     return guard.CreateFiles(
         scope.path, [&](const Location& location) { return locations.IsRestored(location); },
         restore_entries, [&](const Location& location) { return locations.IsCreated(location); },
-        has_unknown_outcome);
+        outcomes);
   }));
   if (is_whole_backup && !is_same_cluster) {
     RIDGEWAY_RETURN_IF_ERROR(CompleteRestore(session, metadata));

@@ -185,7 +185,7 @@ Result<QueueEnds> RestoreGuard::SuspendAndSearchQueues(std::string_view reason_p
 Status RestoreGuard::CreateFiles(std::string_view scope_name, LocationPredicate is_restored,
                                  absl::FunctionRef<Status()> create_files,
                                  LocationPredicate is_created,
-                                 const std::atomic<bool>& has_unknown_outcome) const {
+                                 const CreateOutcomes& outcomes) const {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
   if (GetNewestSettings(queues).version() == 0) return create_files();
   const std::string reason_prefix =
@@ -208,9 +208,12 @@ Status RestoreGuard::CreateFiles(std::string_view scope_name, LocationPredicate 
 
   Status status = create_files();
   // A restored file that is deleted meanwhile queues its locations again, beyond `ends`.
-  const Status cancellation = has_unknown_outcome
-                                  ? Status(ErrorCode::kOutcomeUnknown, "some creates got no reply")
-                                  : CancelLiveLocations(session_, is_created, *ends).status();
+  Status cancellation = outcomes.has_unknown_outcome
+                            ? Status(ErrorCode::kOutcomeUnknown, "some creates got no reply")
+                            : CancelLiveLocations(session_, is_created, *ends).status();
+  if (cancellation.ok() && outcomes.has_existing_path) {
+    cancellation = CancelLocationsOfExistingFiles(session_, *ends);
+  }
   if (cancellation.ok()) {
     if (status.ok()) status = CheckSuspensionHasLasted(session_, reason, *ends);
     resume_delivery();

@@ -9,6 +9,13 @@
 
 namespace ridgeway {
 
+// What the creates of a restore have returned, on any thread.
+struct CreateOutcomes {
+  std::atomic<bool> has_unknown_outcome = false;
+  // The file at that path may be the restored one, from another attempt, or an unrelated one.
+  std::atomic<bool> has_existing_path = false;
+};
+
 // Keeps a restore from creating files whose data a garbage collector has freed or will free.
 class RestoreGuard {
  public:
@@ -41,11 +48,11 @@ class RestoreGuard {
   // Runs `create_files` while no location that `is_restored` accepts is delivered. Whether or not
   // that fails, then removes those that `is_created` accepts from the queues. Call it when no live
   // or trashed file has a restored location. All attempts of one restore have the same
-  // `scope_name`. If `create_files` sets `has_unknown_outcome`, the delivery stays suspended, for
-  // ResumeAfterInterruption.
+  // `scope_name`. If `create_files` sets `outcomes.has_unknown_outcome`, the delivery stays
+  // suspended, for ResumeAfterInterruption.
   Status CreateFiles(std::string_view scope_name, LocationPredicate is_restored,
                      absl::FunctionRef<Status()> create_files, LocationPredicate is_created,
-                     const std::atomic<bool>& has_unknown_outcome) const;
+                     const CreateOutcomes& outcomes) const;
 
  private:
   // Returns nothing if a restore keeps `settings`.
