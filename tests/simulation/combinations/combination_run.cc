@@ -105,9 +105,10 @@ class CombinationRun {
 
   void WaitUntilSettled(Actor& actor) {
     WaitForProgress(actor, kProgressTimeout, [&]() -> std::string {
+      if (world_.IsSettled()) return {};
       const Result<pb::StatusReply> status = world_.FetchStatus();
       if (!status.ok()) return "no status: " + status.status().ToString();
-      if (world_.IsSettled(*status)) return {};
+
       world_.Trace("status: {}", status->ShortDebugString());
       return fmt::format("the cluster has not settled; warnings: {}", status->warnings());
     });

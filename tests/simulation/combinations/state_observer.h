@@ -18,6 +18,9 @@ namespace ridgeway::simulation {
 // The checkers follow the objects on this storage server. Other locations only take memory.
 inline constexpr uint32_t kTrackedServer = 1;
 
+// The collectors cannot free its objects, so they acknowledge no batch that has one.
+inline constexpr uint32_t kFailedServer = 3;
+
 using ObjectId = uint64_t;
 
 struct EntryView {

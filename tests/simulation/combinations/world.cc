@@ -195,12 +195,22 @@ Result<pb::StatusReply> World::FetchStatus() {
   return Session({.config_path = "client.toml", .timeout = 2s}).GetClusterStatus();
 }
 
-bool World::IsSettled(const pb::StatusReply& status) {
+bool World::TryBeginExclusiveFault() {
+  return !has_exclusive_fault_ && IsSettled() && !std::exchange(has_exclusive_fault_, true);
+}
+
+void World::ForbidOtherFaults() {
+  forbids_faults_ = true;
+  faults_->EndAllFaults();
+}
+
+bool World::IsSettled() {
+  const Result<pb::StatusReply> status = FetchStatus();
   int expected_count = 0;
   for (size_t index = 0; index < cluster_->GetNodeCount(); ++index) {
     if (!faults_->IsRetired(index)) ++expected_count;
   }
-  return status.settled() && status.nodes_size() == expected_count;
+  return status.ok() && status->settled() && status->nodes_size() == expected_count;
 }
 
 std::string World::CreateFileName() {

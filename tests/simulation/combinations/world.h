@@ -101,9 +101,22 @@ class World {
   // Blocks until the call that `start` begins has ended.
   static CallRecord AwaitCall(Actor& actor, absl::FunctionRef<void(ClientPool::Callback)> start);
 
-  // Call it from an actor.
+  // Call these two from an actor.
   Result<pb::StatusReply> FetchStatus();
-  bool IsSettled(const pb::StatusReply& status);
+  bool IsSettled();
+
+  // Faults that destroy disks, or whose effect must be known, exclude each other. Returns false
+  // unless the cluster is settled and has no such fault. Call it from an actor.
+  bool TryBeginExclusiveFault();
+  // Ends all other faults, and permits none until EndExclusiveFault.
+  void ForbidOtherFaults();
+  void EndExclusiveFault() { has_exclusive_fault_ = forbids_faults_ = false; }
+  bool forbids_faults() const { return forbids_faults_; }
+
+  // Starts an unrelated cluster, which has no faults and no checkers.
+  SimulatedCluster& AddCluster() {
+    return other_clusters_.emplace_back(simulator_, ClusterOptions());
+  }
 
   // Returns a new name for a real file, which the world removes.
   std::string CreateFileName();
@@ -129,10 +142,6 @@ class World {
   Signal<CommandRecord> command_started;
   Signal<CommandRecord> command_ended;
 
-  // The features that destroy disks exclude each other, so that each knows what is lost.
-  bool is_destroying_disks = false;
-  // A procedure of the manual requires that all remaining nodes run and reach each other.
-  bool forbids_faults = false;
   // Data may then expire late, and the times in reports may be wrong.
   bool has_wrong_clock = false;
   // The last time at which a node had been short of memory for long enough to purge the trash.
@@ -152,12 +161,15 @@ class World {
   std::unique_ptr<StateObserver> observer_;
   std::unique_ptr<FaultTable> faults_;
   std::unique_ptr<ClientPool> clients_;
+  std::deque<SimulatedCluster> other_clusters_;
   std::deque<Actor> actors_;
   std::list<std::pair<Actor*, ShardId>> step_waiters_;
   std::vector<std::string> file_names_;
   size_t domain_count_ = 0;
   Duration skipped_time_{};
   Duration active_end_{};
+  bool has_exclusive_fault_ = false;
+  bool forbids_faults_ = false;
   std::string failure_;
 };
 

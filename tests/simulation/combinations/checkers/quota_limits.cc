@@ -5,6 +5,8 @@ namespace ridgeway::simulation {
 namespace {
 
 constexpr Duration kReactionTime = QuotaUsageModel::kReactionTime;
+constexpr Duration kSilenceDetectionTime = 4500ms;
+constexpr uint64_t kMinAllowance = 2;
 
 // A quota refuses growth when it is full, and only then: exactly within one partition, and
 // otherwise within the documented time, as long as the cluster is stable.
@@ -22,6 +24,11 @@ class QuotaLimitChecker final : public Feature {
   void CheckCall(const CallRecord& call) {
     const std::string& target = call.destination.empty() ? call.path : call.destination;
     if (call.status.code() == ErrorCode::kQuotaExceeded) return CheckRefusal(call, target);
+    if (call.operation == "create" && call.status.code() == ErrorCode::kUnavailable &&
+        Now() < call.start_time + 100ms &&
+        call.status.message().find("remembers") == std::string::npos) {
+      return CheckRefusal(call, target);
+    }
     const bool is_move = call.operation == "rename" || call.operation == "restore_trash";
     if (!call.status.ok() || call.replaces ||
         (!is_move && call.operation != "create" && call.operation != "mkdir"))
@@ -50,6 +57,7 @@ class QuotaLimitChecker final : public Feature {
              (sample.min_known_usage.entry_count >= sample.limits.entry_count ||
               sample.min_known_usage.size_bytes > sample.limits.size_bytes);
     };
+    CheckAllowances(call, path);
     const auto is_exactly_full = [&](const QuotaSample& sample) {
       return sample.is_one_exact_partition && is_full(sample);
     };
@@ -60,6 +68,26 @@ class QuotaLimitChecker final : public Feature {
     }
   }
 
+  // While the quota's shard is down, the other shards together grow by at most the limit.
+  void CheckAllowances(const CallRecord& call, const std::string& path) {
+    const TimePoint start = world_.GetStableSince() + kSilenceDetectionTime;
+    const QuotaSample& first = model_->GetSamples(path, start).front().second;
+    const QuotaSample& last = model_->GetSamples(path, Now()).back().second;
+    if (call.start_time < start || last.is_owner_serving || last.limits.entry_count == UINT64_MAX ||
+        !HasAlwaysHeld(path, model_->last_report_time(), [&](const QuotaSample& sample) {
+          return sample.limits == last.limits && !sample.is_one_exact_partition;
+        })) {
+      return;
+    }
+    const uint64_t max_growth =
+        last.limits.entry_count + kMinAllowance * world_.observer().shards().size();
+    if (++unconfirmed_growth_[{path, start}] > max_growth &&
+        last.min_usage.entry_count > first.max_usage.entry_count + max_growth) {
+      world_.Fail("{} grew to {} entries while its shard was down, with a limit of {}", path,
+                  last.min_usage.entry_count, last.limits.entry_count);
+    }
+  }
+
   void CheckRefusal(const CallRecord& call, const std::string& target) {
     RIDGEWAY_COVER("combination.quota_exceeded");
     const auto has_room = [](const QuotaSample& sample) {
@@ -67,10 +95,16 @@ class QuotaLimitChecker final : public Feature {
              sample.max_known_usage.size_bytes < sample.limits.size_bytes;
     };
     if (!WasStable(call)) return;
+    // A quota that was full when a shard fell silent, or whose own shard is, may answer
+    // unavailable.
+    const bool is_final = call.status.code() == ErrorCode::kQuotaExceeded;
+    const TimePoint start =
+        (is_final ? call.start_time : model_->last_report_time()) - kReactionTime;
+
     for (const std::string& path : model_->ListPaths()) {
-      if (IsBelowQuota(target, path) &&
-          !HasAlwaysHeld(path, call.start_time - kReactionTime, has_room))
-        return;
+      if (!IsBelowQuota(target, path)) continue;
+      const QuotaSample& last = model_->GetSamples(path, Now()).back().second;
+      if (!HasAlwaysHeld(path, start, has_room) || (!is_final && !last.is_owner_serving)) return;
     }
     world_.Fail("{} {} {} returned {}, although no quota was full", call.operation, call.path,
                 call.destination, GetErrorName(call.status.code()));
@@ -112,6 +146,7 @@ class QuotaLimitChecker final : public Feature {
 
   QuotaUsageModel* model_ = nullptr;
   TimePoint directory_arrival_time_;
+  std::map<std::pair<std::string, TimePoint>, uint64_t> unconfirmed_growth_;  // For each outage.
 };
 
 const FeatureRegistration<QuotaLimitChecker> kRegistration("check_quota_limits", 1);

@@ -44,10 +44,10 @@ class QuotaReadChecker final : public Feature {
 
  private:
   static bool HasLimits(const Quota& quota, const QuotaSample& sample) {
-    if (sample.is_moving) return true;
+    if (sample.is_moving && sample.directory == 0) return true;
     const UsageCount limits{quota.limits.entry_count.value_or(UINT64_MAX),
                             quota.limits.size_bytes.value_or(UINT64_MAX)};
-    return limits == sample.limits;
+    return limits == sample.limits || (sample.is_moving && limits == QuotaSample::kUnlimited);
   }
 
   static bool HasUsage(const Quota& quota, const QuotaSample& sample) {

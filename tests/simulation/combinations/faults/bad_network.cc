@@ -11,7 +11,7 @@ class BadNetwork final : public Feature {
   void RunActivePhase(Actor& actor) override {
     NetworkConditions& conditions = world_.simulator().GetNetwork().GetConditions();
     while (WaitForNextAction(actor, 3s)) {
-      if (world_.forbids_faults) continue;
+      if (world_.forbids_faults()) continue;
       conditions = {.max_latency = Choose<Duration>({300us, 3ms, 10ms}),
                     .loss_probability = Choose({0.0, 0.01}),
                     .duplication_probability = Choose({0.0, 0.05}),

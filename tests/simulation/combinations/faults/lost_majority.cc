@@ -29,13 +29,12 @@ class LostMajority final : public Feature {
 
   void RunActivePhase(Actor& actor) override {
     while (WaitForNextAction(actor, 2s)) {
-      const Result<pb::StatusReply> status = world_.FetchStatus();
-      if (world_.is_destroying_disks || !status.ok() || !world_.IsSettled(*status)) continue;
-      world_.is_destroying_disks = true;
+      if (!world_.TryBeginExclusiveFault()) continue;
       const std::set<size_t> lost_indexes = LoseNodes(actor);
       RecoverGroups(actor, lost_indexes);
+      if (random_.GenerateBool(0.3)) WaitForNextAction(actor, 2s);
       ReplaceNodes(actor, lost_indexes);
-      world_.is_destroying_disks = false;
+      world_.EndExclusiveFault();
     }
   }
 
@@ -73,7 +72,9 @@ class LostMajority final : public Feature {
   }
 
   std::set<GroupId> ListLeaderlessGroups() {
-    const Result<pb::StatusReply> status = world_.FetchStatus();
+    Result<pb::StatusReply> status = world_.FetchStatus();
+    for (int attempt = 0; attempt < 10 && !status.ok(); ++attempt) status = world_.FetchStatus();
+    if (status.ok()) world_.Trace("status: {}", status->ShortDebugString());
     std::set<GroupId> groups;
     if (!status.ok() || !status->controller_available()) groups.insert(kControllerGroup);
     if (!status.ok()) return groups;
@@ -84,8 +85,7 @@ class LostMajority final : public Feature {
   }
 
   void RecoverGroups(Actor& actor, const std::set<size_t>& lost_indexes) {
-    world_.forbids_faults = true;
-    world_.faults().EndAllFaults();
+    world_.ForbidOtherFaults();
     for (const size_t index : lost_indexes) {
       if (random_.GenerateBool(0.2)) StartWithEmptyDisk(index);
     }
@@ -107,11 +107,14 @@ class LostMajority final : public Feature {
         if (command.exit_status == 1 && command.HasError(flag)) flags.insert(flag);
       }
       if (command.HasError("share a location")) ResolveSharedLocations(actor, attempt);
+      if (command.HasError("still waiting") && !command.has_succeeded() &&
+          Now() > command.start_time + 100s)
+        break;
       if (!command.exit_status) RIDGEWAY_COVER("combination.recovery_killed");
       if (!command.exit_status && random_.GenerateBool(0.3)) RestartRandomNode(actor);
       actor.Sleep(command.exit_status == 1 ? 100ms * (1 + attempt) : 20ms);
     }
-    world_.Fail("the recovery did not complete in {} runs: {}", kMaxAttemptCount, command.errors);
+    world_.Fail("the recovery did not complete: {}", command.errors);
   }
 
   static bool IsFinalRun(const CommandRecord& command) {
@@ -168,7 +171,7 @@ class LostMajority final : public Feature {
       random_.GenerateBool(0.7) ? StartWithEmptyDisk(index) : world_.faults().ReinstateNode(index);
       actor.Sleep(600ms);
     }
-    world_.forbids_faults = false;
+
     std::vector<std::string> paths;
     world_.observer().VisitEntries([&](const ShardView&, EntryId, const EntryView& entry) {
       if (IsInLostAndFound(entry.path) && IsRootPath(GetParentPath(entry.path)))

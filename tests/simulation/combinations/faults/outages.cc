@@ -20,7 +20,7 @@ class Outages final : public Feature {
     const Duration mean_interval = Choose<Duration>({700ms, 3s, 6s});
     while (WaitForNextAction(actor, mean_interval)) {
       const ShardId shard = world_.WaitForShardStep(actor, random_.GenerateBool(0.7) ? 1s : 0s);
-      if (world_.forbids_faults || !world_.IsActive()) continue;
+      if (world_.forbids_faults() || !world_.IsActive()) continue;
       const Duration duration = GenerateDuration(mean_interval);
       const Kind kind = ChooseFrom(kinds);
       const std::set<size_t> indexes = SelectNodes(shard);

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "simulation/combinations/feature.h"
+#include "simulation/combinations/path_generator.h"
 #include "simulation/combinations/procedures.h"
 
 namespace ridgeway::simulation {
@@ -31,7 +32,7 @@ class GarbageCollection final : public Feature {
       } else if (random_.GenerateBool(0.65)) {
         EnableQueue(actor);
       } else {
-        world_.WaitForShardStep(actor, 1s);
+        if (random_.GenerateBool(0.5)) ReplaceFileAndCrashParticipant(actor);
         world_.RunCommand(actor, "garbage disable --timeout 2");
       }
     }
@@ -53,6 +54,22 @@ class GarbageCollection final : public Feature {
         world_.RunCommand(actor, fmt::format("garbage enable --delay {} --timeout 2", delay_s));
     if (command.HasError("delete all but one")) RemoveSharingFiles(world_, actor);
     return command.has_succeeded();
+  }
+
+  // The rename returns, and its destination resolves the intent only after an election.
+  void ReplaceFileAndCrashParticipant(Actor& actor) {
+    PathGenerator paths(world_);
+    const std::string destination = paths.SelectFile();
+    world_.clients().Rename(paths.SelectFile(), destination, /*replaces=*/true);
+    for (int count = 0; count < 100 && !world_.forbids_faults(); ++count) {
+      for (const auto& [id, shard] : world_.observer().shards()) {
+        const std::optional<size_t> leader_index = world_.cluster().FindLeaderIndex(id);
+        if (!leader_index || !shard.HasLockOn(destination)) continue;
+        world_.faults().EndFaultAfter(world_.faults().CrashNode(*leader_index), 1s);
+        return actor.Sleep(5ms);
+      }
+      actor.Sleep(200us);
+    }
   }
 
   // Tries each reason, also those that the command must refuse. Returns false if there was none.
@@ -84,6 +101,9 @@ class GarbageCollection final : public Feature {
     ScheduleRead();
     if (!read.status.ok() || read.GetValue<GarbageBatch>().locations.empty() ||
         random_.GenerateBool(0.2))
+      return;
+    if (std::ranges::count(read.GetValue<GarbageBatch>().locations, kFailedServer,
+                           &Location::server) > 0)
       return;
     const Duration delay = random_.GenerateDuration({}, random_.GenerateBool(0.9) ? 1ms : 20s);
     world_.simulator().Schedule(delay, [this, batch = read.GetValue<GarbageBatch>()] {

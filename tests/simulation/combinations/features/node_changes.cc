@@ -1,4 +1,5 @@
 #include "simulation/combinations/feature.h"
+#include "simulation/combinations/path_generator.h"
 
 namespace ridgeway::simulation {
 namespace {
@@ -11,8 +12,17 @@ class NodeChanges final : public Feature {
   void RunActivePhase(Actor& actor) override {
     SimulatedCluster& cluster = world_.cluster();
     while (cluster.GetNodeCount() < World::kMaxNodeCount && WaitForNextAction(actor, 7s)) {
+      // That node answers clients from a map without the new shard.
+      if (!world_.forbids_faults() && random_.GenerateBool(0.4)) {
+        world_.faults().EndFaultAfter(
+            world_.faults().IsolateNodes({random_.GenerateBelow(cluster.GetNodeCount())}), 8s);
+      }
       const size_t index = cluster.AddNode();
       world_.Trace("added node index {}", index);
+      actor.Sleep(1s);
+      world_.RunCommand(actor, fmt::format("admin migrate {} --timeout 1 --to {}",
+                                           PathGenerator(world_).SelectDirectory(),
+                                           world_.observer().shards().size()));
       // That node is in the same failure domain.
       if (random_.GenerateBool(0.4) && WaitForNextAction(actor, 1s))
         DrainNode(actor, index - world_.domain_count());
@@ -35,11 +45,10 @@ class NodeChanges final : public Feature {
       const CommandRecord removal = world_.RunCommand(actor, fmt::format("admin remove {}", node));
       return removal.has_succeeded() || removal.HasError("not_found");
     };
-    if (world_.is_destroying_disks) return;
-    world_.is_destroying_disks = true;
+    if (!world_.TryBeginExclusiveFault()) return;
     world_.faults().RetireNode(index);
     while (!is_removed() && !world_.has_failed()) actor.Sleep(1s);
-    world_.is_destroying_disks = false;
+    world_.EndExclusiveFault();
     draining_nodes_.erase(node);
   }
 

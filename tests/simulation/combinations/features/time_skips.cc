@@ -10,7 +10,7 @@ class TimeSkips final : public Feature {
 
   void RunActivePhase(Actor& actor) override {
     while (WaitForNextAction(actor, 6s)) {
-      if (!world_.forbids_faults)
+      if (!world_.forbids_faults())
         world_.SkipTime(actor, Choose<Duration>({2min, 50min, 2h, 13h, 23h, 25h}));
     }
   }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "simulation/combinations/models/call_log.h"
 #include "simulation/combinations/world.h"
 
 namespace ridgeway::simulation {
@@ -10,7 +11,8 @@ namespace ridgeway::simulation {
 class TrashModel {
  public:
   struct Tree {
-    TimePoint removal_time;                   // Or that of its shard's last recovery.
+    TimePoint removal_time;  // The start of the call, or of its shard's last recovery.
+    TimePoint arrival_time;
     std::optional<TimePoint> departure_time;  // The earliest at which it may have left.
   };
 
@@ -26,9 +28,11 @@ class TrashModel {
   Signal<std::string, Tree> tree_departed;
 
  private:
+  TimePoint FindRemovalTime(const ShardView& before, std::string_view path) const;
   void UpdateTrees(const ShardView& before, const ShardView& after);
 
   World& world_;
+  const CallLog& calls_;
   std::map<std::string, Tree> trees_;
   std::map<ShardId, TimePoint> recovery_times_;
 };

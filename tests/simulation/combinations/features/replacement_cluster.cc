@@ -1,0 +1,104 @@
+#include <fmt/ranges.h>
+
+#include "base/path.h"
+#include "base/trash_path.h"
+#include "simulation/combinations/feature.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+// Restores a final backup into a new cluster, which must then have the same entries, trash and
+// quotas. After users have moved entries there, a repeated restore must give no object a second
+// owner.
+class ReplacementCluster final : public Feature {
+ public:
+  using Feature::Feature;
+
+  void CheckFinalState(Actor& actor) override {
+    const std::string file_name = world_.CreateFileName();
+    const std::multiset<std::string> expected = DescribeNamespace(world_.observer());
+    const CommandRecord backup = world_.RunCommand(actor, "backup " + file_name);
+    if (!backup.has_succeeded()) return world_.Fail("the final backup failed: {}", backup.errors);
+    // A tree may just have expired.
+    if (expected != DescribeNamespace(world_.observer()) ||
+        !world_.observer().FindSharedObjects().empty())
+      return;
+
+    SimulatedCluster& cluster = world_.AddCluster();
+    actor.Sleep(3s);
+    std::string command = "restore --merge --threads 1 " + file_name;
+    const auto should_kill = random_.GenerateBool(0.4)
+                                 ? world_.CreateTimeout(random_.GenerateDuration({}, 200ms))
+                                 : nullptr;
+    world_.RunCommand(actor, command, should_kill, &cluster);
+    // No file has lost an object since the backup, however short the delay is.
+    command += " --accept-freed-data";
+    const CommandRecord restore = world_.RunCommand(actor, command, nullptr, &cluster);
+    if (!restore.has_succeeded())
+      return world_.Fail("the restore into a new cluster failed: {}", restore.errors);
+
+    StateObserver observer(world_.simulator(), cluster);
+    CompareNamespace(actor, observer, expected);
+    MoveEntries(actor, cluster, observer);
+    world_.RunCommand(actor, command, nullptr, &cluster);
+    observer.PollReplicas();
+    for (const auto& [object, paths] : observer.FindSharedObjects())
+      world_.Fail("a repeated restore gave object {} the owners {}", object, paths);
+    for (size_t index = 0; index < cluster.GetNodeCount(); ++index)
+      cluster.GetMachine(index).Kill();
+  }
+
+ private:
+  static std::multiset<std::string> DescribeNamespace(const StateObserver& observer) {
+    std::multiset<std::string> lines;
+    observer.VisitEntries([&](const ShardView&, EntryId, const EntryView& entry) {
+      const std::optional<TrashPath> trash_path = ParseTrashPath(entry.path);
+      if (trash_path && !trash_path->IsInTree()) return;
+      lines.insert(fmt::format("{} {} of size {} with objects {}", trash_path ? "trashed" : "live",
+                               GetOriginalPath(entry.path), entry.size, entry.objects));
+    });
+    for (const auto& [id, shard] : observer.shards()) {
+      for (const pb::Partition& partition : shard.partitions) {
+        const std::string limits = partition.quota().limits().ShortDebugString();
+        if (!limits.empty())
+          lines.insert(
+              fmt::format("quota {} of {}", limits, GetOriginalPath(partition.route().prefix())));
+      }
+    }
+    return lines;
+  }
+
+  void CompareNamespace(Actor& actor, StateObserver& observer,
+                        const std::multiset<std::string>& expected) {
+    std::vector<std::string> differences;
+    for (int attempt = 0; attempt < 10; ++attempt) {  // The balancer may be moving a partition.
+      actor.Sleep(100ms);
+      observer.PollReplicas();
+      differences.clear();
+      std::ranges::set_symmetric_difference(expected, DescribeNamespace(observer),
+                                            std::back_inserter(differences));
+      if (differences.empty()) return;
+    }
+    world_.Fail("the restored cluster {} {}",
+                expected.contains(differences.front()) ? "lacks or repeats" : "has an additional",
+                differences.front());
+  }
+
+  void MoveEntries(Actor& actor, SimulatedCluster& cluster, const StateObserver& observer) {
+    const bool uses_trash = random_.GenerateBool(0.5);
+    std::string command;
+    observer.VisitEntries([&](const ShardView&, EntryId, const EntryView& entry) {
+      const std::optional<TrashPath> trash_path = ParseTrashPath(entry.path);
+      if (entry.is_directory || (!command.empty() && trash_path.has_value() != uses_trash)) return;
+      command = trash_path
+                    ? fmt::format("trash restore {} --to /moved", FormatTrashId(trash_path->id))
+                    : fmt::format("mv {} /moved", entry.path);
+    });
+    if (!command.empty()) world_.RunCommand(actor, command, nullptr, &cluster);
+  }
+};
+
+const FeatureRegistration<ReplacementCluster> kRegistration("replacement_cluster", 0.25);
+
+}  // namespace
+}  // namespace ridgeway::simulation
