@@ -30,7 +30,11 @@ whole test, with a timeout beyond every fault, which makes its model exact.
 With the quota ceilings enabled at version 5 on purpose, the test under faults failed with "the replicas differ". The rolling test passed. It compared replicas only when
 all nodes ran one release, and then all have replayed the log in the same way. It now compares them after each failure domain.
 
-On four cores of a busy machine, the rolling test takes 66 to 68 s, and the one under faults 135 to 175 s.
+On four cores of a busy machine, the rolling test takes 66 to 68 s, and the one under faults 135 to 181 s, and once 332 s.
+
+In that slow run, which had both tests on the same four cores, the rolling test failed: `status --wait` timed out after 120 s of the rollback. The cluster served, but a restarted
+node of 0.2.0 never got its shard's leadership back, after the balancer had given it a hot shard. The likely cause is that a node without enough CPU time declines
+leaderships, and that the controller then backs off for up to 60 s. That is not proven. The test is unchanged, and `scripts/test-upgrade` runs one test at a time below 8 jobs.
 
 Two further checks ran once, with a `ridgewayd` that starts either release according to the node's number:
 

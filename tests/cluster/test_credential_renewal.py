@@ -90,6 +90,18 @@ def test_rotation_fails_no_request(cluster, directory, tmp_path, settings):
             time.sleep(0.1)
 
 
+def test_history_of_cpp_clients_is_linearizable_across_rotations(cluster, tmp_path):
+    job = Job(cluster, tmp_path, "/")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        run = executor.submit(cluster.run_json, "verify", "--config", job.config_path,
+                              "--duration", 0, "--rate", 1000, program="ridgeway-bench")
+        while concurrent.futures.wait([run], timeout=0.5).not_done:
+            job.rotate_credentials()
+    assert len(job.serials) > 2
+    assert run.result()["verdict"] == "passed"
+    assert "permission_denied" not in run.result()["results"]
+
+
 def test_first_call_of_an_idle_client_succeeds(cluster, directory, tmp_path):
     job = Job(cluster, tmp_path, directory)
     async_client = ridgeway.AsyncClient(job.config_path)
