@@ -64,6 +64,7 @@ class TlsConnectionTest : public LoopbackTest {
       return socket.IsOpen();
     }));
     receiver_.emplace(*loop, context_.CreateServerSession(), receiver_handler_);
+    receiver_descriptor_ = socket.get();
     receiver_->Accept(std::move(socket));
     ASSERT_TRUE(WaitUntil([&] { return receiver_->is_established(); }));
     monitor_.Attach(sender_session);
@@ -80,6 +81,7 @@ class TlsConnectionTest : public LoopbackTest {
   RecordingHandler receiver_handler_;
   std::optional<TlsConnection> sender_;
   std::optional<TlsConnection> receiver_;
+  int receiver_descriptor_ = -1;
 };
 
 TEST_F(TlsConnectionTest, NothingIsReadAfterAFatalWriteError) {
@@ -94,6 +96,19 @@ TEST_F(TlsConnectionTest, AlertIsReportedAfterAWriteToAClosedSocket) {
   ASSERT_TRUE(SendUntilFailure());
   EXPECT_EQ(sender_handler_.error->kind, ConnectionError::Kind::kGracefulClose);
   EXPECT_FALSE(monitor_.has_fatal_error);
+}
+
+TEST_F(TlsConnectionTest, OnlyTheAlertIsDeliveredAfterAFailedWrite) {
+  receiver_->Detach();
+  sender_->SendMessage({}, "stale request");
+  ASSERT_TRUE(WaitUntil([&] { return sender_->GetQueuedBytes() == 0; }));
+  sender_->NotifyClose();
+  ASSERT_EQ(shutdown(receiver_descriptor_, SHUT_WR), 0);
+  receiver_->Attach(*loop, receiver_handler_);
+  receiver_->NotifyClose();  // Writes before the next read, and gets EPIPE.
+  ASSERT_TRUE(WaitUntil([&] { return receiver_handler_.error.has_value(); }));
+  EXPECT_TRUE(receiver_handler_.messages.empty());
+  EXPECT_EQ(receiver_handler_.error->kind, ConnectionError::Kind::kGracefulClose);
 }
 
 TEST_F(TlsConnectionTest, MessagesQueuedBehindABlockedShortRecordArriveInOrder) {

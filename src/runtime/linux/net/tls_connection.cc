@@ -205,8 +205,10 @@ TlsConnection::ReadResult TlsConnection::ReadMessages(size_t max_bytes) {
       Fail(DescribeFailure(ssl_error));
       return ReadResult::kDetached;
     }
-    state->input.Commit(size);
     read_bytes += size;
+    // A failed send has ended the connection. The reads continue only to reach an alert.
+    if (socket_.first_error_number != 0) continue;
+    state->input.Commit(size);
     if (const ReadResult result = DispatchMessages(*state); result != ReadResult::kDrained) {
       return result;
     }
