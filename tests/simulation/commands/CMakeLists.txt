@@ -1,0 +1,1 @@
+ridgeway_add_test(simulated_command ridgeway_combinations)
