@@ -11,7 +11,7 @@ It ran each case once on real processes, unless a count is given.
 | The search compares files with each other, but not with the backlog | After the deletion of one of two owners, `admin check` printed `ok`, `garbage enable` succeeded, and the other's location was delivered | The queue counts as an owner |
 | Under an upgrade hold, a recovery only warns of uncertain writes | It named no path, and delivered the released location | Return both in the probe, which is not logged |
 
-None is a regression. The command of 0.2.0 also ends the suspension `shared-locations` without a check, and omits uncertain writes from its report. The manual already requires the new command.
+[The fixes](garbage-review-fixes.md) followed. None is a regression. The command of 0.2.0 also ends the suspension `shared-locations` without a check, and omits uncertain writes from its report. The manual already requires the new command.
 
 ## Held
 

@@ -24,6 +24,12 @@ def back_up_without_queue(create_cluster, backup_path, file_count=2):
     return cluster, client
 
 
+def start_restore_of_copies(cluster, client, backup_path, signal_number):
+    return signal_after_first_file(
+        cluster, client, ["restore", backup_path, "--path=/data", "--to=/team/data",
+                          "--threads=1", "--timeout=60"], signal_number)
+
+
 @pytest.mark.parametrize("options", [[], ["--merge"]])
 def test_enable_refuses_restored_files_with_trashed_originals(create_cluster, tmp_path, options):
     cluster, client = back_up_without_queue(create_cluster, tmp_path / "backup")
@@ -77,9 +83,7 @@ def test_delivery_does_not_start_while_a_node_is_down(create_cluster, tmp_path):
 
 def test_restore_of_copies_fails_if_the_queue_is_enabled_meanwhile(create_cluster, tmp_path):
     cluster, client = back_up_without_queue(create_cluster, tmp_path / "backup", 100_000)
-    process = signal_after_first_file(
-        cluster, client, ["restore", tmp_path / "backup", "--path=/data", "--to=/team/data",
-                          "--threads=1", "--timeout=60"], signal.SIGSTOP)
+    process = start_restore_of_copies(cluster, client, tmp_path / "backup", signal.SIGSTOP)
     try:
         cluster.run("garbage", "enable", "--skip-check")
     finally:
@@ -160,3 +164,50 @@ def test_merge_resumes_a_copy_of_renamed_files(create_cluster, tmp_path):
     client.delete("/copy/1")
     cluster.run(*restore, "--merge")
     assert '"/copy/1", "/renamed/1"' in cluster.run("garbage", "enable", expected_status=1).stderr
+
+
+def test_killed_restore_of_copies_keeps_a_later_queue_suspended(create_cluster, tmp_path):
+    cluster, client = back_up_without_queue(create_cluster, tmp_path / "backup", 100_000)
+    client.remove_tree("/data")
+    process = start_restore_of_copies(cluster, client, tmp_path / "backup", signal.SIGSTOP)
+    try:
+        # A search that precedes the first copy finds as little.
+        warning = cluster.run("garbage", "enable", "--skip-check").stderr
+    finally:
+        process.kill()
+        process.wait()
+    _, (reason,) = get_queue_state(cluster)
+    assert f"garbage resume {reason}" in warning
+    assert "share locations" in cluster.run("garbage", "resume", reason, expected_status=1).stderr
+    cluster.run("trash", "purge")
+    assert drain_garbage(cluster, client) == []
+    cluster.run("garbage", "resume", reason)
+    live_objects = [entry.locations[0].object for _, entry in client.walk("/") if entry.locations]
+    assert live_objects
+    assert sorted(drain_garbage(cluster, client) + live_objects) == list(range(100_000))
+
+
+def test_repeated_restore_ends_the_suspension_of_a_killed_one(create_cluster, tmp_path):
+    cluster, client = back_up_without_queue(create_cluster, tmp_path / "backup", 100_000)
+    start_restore_of_copies(cluster, client, tmp_path / "backup", signal.SIGKILL).wait()
+    assert len(get_queue_state(cluster)[1]) == 1
+    cluster.run("restore", tmp_path / "backup", "--path=/data", "--to=/team/data", "--merge")
+    assert get_queue_state(cluster) == (False, [])
+
+
+def test_backlog_counts_as_an_owner(create_cluster):
+    cluster = create_cluster(node_count=1)
+    client = ridgeway.Client(cluster.config_path, timeout=60)
+    cluster.run("garbage", "enable", "--delay", DELAY_S)
+    client.create("/kept", locations=[(7, 1)])
+    client.create("/deleted", locations=[(7, 1), (7, 2)])
+    assert not cluster.run_json("admin", "check")["ok"]
+    client.delete("/deleted")
+    report = cluster.run_json("admin", "check")
+    assert not report["ok"]
+    assert report["queued_locations"] == [{"location": "7:1", "path": "/kept"}]
+    cluster.run("garbage", "disable")
+    assert 'the location 7:1 of "/kept"' in cluster.run("admin", "check").stdout
+    cluster.run("garbage", "enable", "--delay", 0)
+    assert cluster.run_json("admin", "check")["ok"]
+    assert drain_garbage(cluster, client) == [2]

@@ -158,7 +158,8 @@ class MixedCluster(LocalCluster):
     def assert_equal_replicas(self, release: Release = CURRENT) -> None:
         def compare_all_replicas() -> bool:
             report = self.run_with(release, "admin", "check")
-            assert report["ok"] and report["problems"] == []
+            # "ok" may be false, since the files of several benchmark runs share locations.
+            assert report["problems"] == []
             return not report["unchecked_replicas"]
 
         wait_until(compare_all_replicas, "admin check reaches every replica")

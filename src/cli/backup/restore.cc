@@ -244,12 +244,14 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
         "the restore is incomplete",
         CreateEntries(session, backup, scope, trash, locations, request.import, outcomes));
   };
-  RIDGEWAY_RETURN_IF_ERROR(guard.GuardSharedLocations(adds_owners, [&] {
+  const auto create_files = [&] {
     return guard.CreateFiles(
         scope.path, [&](const Location& location) { return locations.IsRestored(location); },
         restore_entries, [&](const Location& location) { return locations.IsCreated(location); },
         outcomes);
-  }));
+  };
+  RIDGEWAY_RETURN_IF_ERROR(guard.GuardSharedLocations(scope.path + '\0' + scope.destination,
+                                                      adds_owners, create_files, outcomes));
   if (is_whole_backup && !is_same_cluster) {
     RIDGEWAY_RETURN_IF_ERROR(CompleteRestore(session, metadata));
   }

@@ -26,7 +26,11 @@ struct CheckResult {
   size_t shard_count = 0;
   std::vector<ClusterCut::Replica> unchecked_replicas;
   ScrubReport scrub;
-  SharedLocations shared;  // They are the clients' mistakes, and no damage of the cluster.
+  // These two are the clients' mistakes, and no damage of the cluster.
+  SharedLocations shared;
+  QueuedLiveLocations queued;
+
+  bool IsOk() const { return report.problems.empty() && shared.empty() && queued.count == 0; }
 };
 
 Result<CheckResult> TryAuditNewCut(Session& session) {
@@ -92,13 +96,20 @@ std::string FormatJson(const CheckResult& result) {
       });
   std::vector<std::string> shared;
   std::ranges::transform(result.shared.listed, std::back_inserter(shared), FormatSharedLocation);
+  std::vector<std::string> queued;
+  std::ranges::transform(result.queued.listed, std::back_inserter(queued), [](const auto& item) {
+    return fmt::format(R"({{"location": "{}:{}", "path": {}}})", item.first.server,
+                       item.first.object, FormatJsonString(item.second));
+  });
   return fmt::format(
       R"({{"ok": {}, "shard_count": {}, "replica_count": {}, "partition_count": {}, )"
       R"("entry_count": {}, "problems": [{}], "unchecked_replicas": [{}], )"
-      R"("shared_location_count": {}, "shared_locations": [{}], {}}})",
-      problems.empty(), result.shard_count, report.replica_count, report.partition_count,
+      R"("shared_location_count": {}, "shared_locations": [{}], )"
+      R"("queued_location_count": {}, "queued_locations": [{}], {}}})",
+      result.IsOk(), result.shard_count, report.replica_count, report.partition_count,
       report.entry_count, fmt::join(problems, ", "), fmt::join(unchecked, ", "),
-      result.shared.count, fmt::join(shared, ", "), result.scrub.FormatJsonMembers());
+      result.shared.count, fmt::join(shared, ", "), result.queued.count, fmt::join(queued, ", "),
+      result.scrub.FormatJsonMembers());
 }
 
 std::string FormatText(const CheckResult& result) {
@@ -112,10 +123,19 @@ std::string FormatText(const CheckResult& result) {
   for (const std::string& line : DescribeSharedLocations(result.shared)) {
     text += fmt::format("shared_location: {}\n", line);
   }
+  for (const auto& [location, path] : result.queued.listed) {
+    text += fmt::format("queued_location: the garbage queue has the location {}:{} of {}\n",
+                        location.server, location.object, DescribeOwner(path));
+  }
+  if (result.queued.listed.size() < result.queued.count) {
+    text += fmt::format("queued_location: it has {} further locations of existing files\n",
+                        result.queued.count - result.queued.listed.size());
+  }
   const std::string_view verdict =
       !report.problems.empty() ? "FAILED"
-      : result.shared.empty()
-          ? "ok"
+      : result.IsOk()          ? "ok"
+      : result.queued.count > 0
+          ? "intact, but the garbage queue will free the data of existing files"
           : "intact, but deleting a file with a shared location frees the data of another";
   return text +
          fmt::format("checked {} entries in {} partitions, on {} replicas of {} shards: {}\n",
@@ -123,10 +143,14 @@ std::string FormatText(const CheckResult& result) {
                      result.shard_count, verdict);
 }
 
-Result<SharedLocations> FindSharedLocationsIfQueueIsOn(Session& session) {
+Status AddLocationFindings(Session& session, CheckResult& result) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-  if (!GetNewestSettings(queues).enabled()) return SharedLocations();
-  return FindSharedLocationsInCluster(session);
+  RIDGEWAY_ASSIGN_OR_RETURN(queued, FindQueuedLiveLocations(session, queues));
+  result.queued = std::move(queued);
+  if (!GetNewestSettings(queues).enabled()) return {};
+  RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocationsInCluster(session));
+  result.shared = std::move(shared);
+  return {};
 }
 
 Status RunCheck(Session& session, const CheckArguments& arguments) {
@@ -155,8 +179,7 @@ Result<CheckOutput> CheckCluster(Session& session, bool skips_locations, ScrubRe
   }
   // A damaged tree cannot be walked.
   if (!skips_locations && result.report.problems.empty()) {
-    RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocationsIfQueueIsOn(session));
-    result.shared = std::move(shared);
+    RIDGEWAY_RETURN_IF_ERROR(AddLocationFindings(session, result));
   }
   std::ranges::copy(scrub.problems, std::back_inserter(result.report.problems));
   result.scrub = std::move(scrub);
@@ -174,7 +197,7 @@ void AddCheckCommand(Command& admin) {
       .AddCommand("check", "Verify the nodes' files, the replicas and the namespace", arguments,
                   RunCheck)
       .AddFlag("--skip-locations", arguments->skips_locations,
-               "With the garbage queue on, do not search for files that share a location");
+               "Do not search for files whose data the garbage queue could free");
 }
 
 }  // namespace ridgeway

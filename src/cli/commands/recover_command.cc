@@ -80,6 +80,11 @@ Status CompleteRecovery(RemoteCluster& cluster, RecoveryGuard& guard,
                   "garbage delivery stays suspended while files share a location; first delete or "
                   "purge the obsolete ones");
   }
+  if (!result.knows_uncertain_writes && !result.report.shards.empty()) {
+    std::set<ShardId> recovered_shards;
+    for (const auto& [id, shard] : result.report.shards) recovered_shards.insert(id);
+    RIDGEWAY_RETURN_IF_ERROR(guard.CancelUncertainLocations(recovered_shards));
+  }
   RIDGEWAY_RETURN_IF_ERROR(recovery::AcknowledgeReport(cluster, result.report));
   return guard.ResumeDelivery();
 }

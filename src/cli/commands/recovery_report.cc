@@ -70,8 +70,8 @@ std::vector<std::string> ListWarnings(const RecoveryResult& result) {
   if (!result.report.shards.empty() && !result.knows_uncertain_writes) {
     warnings.emplace_back(
         "a survivor's last writes may have been applied although their clients saw them fail; "
-        "until the upgrade of the cluster is complete, a recovery neither names them nor keeps "
-        "their data");
+        "until the upgrade of the cluster is complete, a recovery cannot name them, and keeps "
+        "their data by dropping the recovered shards' garbage backlog");
   }
   for (const auto& [id, shard] : result.report.shards) {
     if (!shard.is_former_voter) continue;

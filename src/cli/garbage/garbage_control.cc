@@ -147,6 +147,26 @@ bool HasSuspension(const GarbageReplies& replies, std::string_view reason) {
   });
 }
 
+std::set<std::string> ListSuspensions(const GarbageReplies& replies, std::string_view prefix) {
+  std::set<std::string> reasons;
+  for (const pb::GarbageReply& reply : replies) {
+    for (const std::string& reason : reply.header().suspensions()) {
+      if (reason.starts_with(prefix)) reasons.insert(reason);
+    }
+  }
+  return reasons;
+}
+
+QueueEnds GetEndsAtSuspension(const GarbageReplies& replies, std::string_view reason) {
+  QueueEnds ends;
+  for (const pb::GarbageReply& reply : replies) {
+    for (const auto& start : reply.header().suspension_starts()) {
+      if (start.reason() == reason) ends[reply.shard()] = start.next_sequence();
+    }
+  }
+  return ends;
+}
+
 Status ReplaceGarbageSettings(Session& session, const pb::GarbageSettings& settings) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
   return SendSettings(session, settings, queues.size());
@@ -187,18 +207,14 @@ Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
     visit(location);
     return false;
   };
-  for (const auto& [shard, end] : ends) {
-    RIDGEWAY_RETURN_IF_ERROR(
-        CancelOnShard(session, shard, starts[shard], end, visit_and_keep).status());
-  }
-  return {};
+  return CancelLiveLocations(session, visit_and_keep, ends, std::move(starts)).status();
 }
 
 Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
-                                     const QueueEnds& ends) {
+                                     const QueueEnds& ends, QueueEnds starts) {
   uint64_t cancelled_count = 0;
   for (const auto& [shard, end] : ends) {
-    RIDGEWAY_ASSIGN_OR_RETURN(count, CancelOnShard(session, shard, /*first=*/0, end, is_live));
+    RIDGEWAY_ASSIGN_OR_RETURN(count, CancelOnShard(session, shard, starts[shard], end, is_live));
     cancelled_count += count;
   }
   return cancelled_count;

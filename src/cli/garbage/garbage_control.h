@@ -31,6 +31,12 @@ pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies);
 // Returns true if any shard has it.
 bool HasSuspension(const GarbageReplies& replies, std::string_view reason);
 
+// Returns the reasons of all shards that start with `prefix`.
+std::set<std::string> ListSuspensions(const GarbageReplies& replies, std::string_view prefix);
+
+// Returns the end of each queue when `reason` suspended it.
+QueueEnds GetEndsAtSuspension(const GarbageReplies& replies, std::string_view reason);
+
 // `settings` must have a higher version than the present ones. See StoreGarbageSettings.
 Status ReplaceGarbageSettings(Session& session, const pb::GarbageSettings& settings);
 
@@ -47,9 +53,9 @@ Result<QueueEnds> WaitForQueueEnds(Session& session);
 Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
                             absl::FunctionRef<void(const Location&)> visit, QueueEnds starts = {});
 
-// Removes the locations before `ends` that `is_live` accepts, and returns their number. Suspend the
-// delivery first.
+// Removes the locations from `starts` to `ends` that `is_live` accepts, and returns their number.
+// Suspend the delivery first.
 Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
-                                     const QueueEnds& ends);
+                                     const QueueEnds& ends, QueueEnds starts = {});
 
 }  // namespace ridgeway

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "cli/cut/cut_retry.h"
 #include "cli/garbage/live_locations.h"
 #include "cli/output.h"
 #include "cli/wait.h"
@@ -66,6 +67,28 @@ Status CheckOwnersAreUnique(Session& session) {
       shared, "delete all but one file of each location, or purge them from the trash");
 }
 
+// The backlog is an owner too. It is delivered even if the queue stays off, so it comes first.
+Status EnsureOwnersAreUnique(Session& session) {
+  RIDGEWAY_RETURN_IF_ERROR(
+      RetryIfReplicasMove(session, [&] { return CancelLocationsOfExistingFiles(session); }));
+  return CheckOwnersAreUnique(session);
+}
+
+// A shard that was added while the queue was off has inherited no suspension.
+Status ExtendRestoreSuspensions(Session& session) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  for (const std::string& reason : ListSuspensions(queues, kUncheckedRestorePrefix)) {
+    if (GetEndsAtSuspension(queues, reason).size() < queues.size()) {
+      RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, reason));
+    }
+    PrintMessage(
+        fmt::format("warning: no garbage is delivered until a restore has ended; if it no longer "
+                    "runs, use 'ridgeway garbage resume {}'",
+                    reason));
+  }
+  return {};
+}
+
 // A shard without partitions gets the settings with its first one.
 bool IsEnabledOnAllShards(const GarbageReplies& queues) {
   return GetNewestSettings(queues).enabled() &&
@@ -95,7 +118,8 @@ Status EnableGarbageQueues(Session& session, std::optional<uint64_t> delay_s, bo
   if (is_off && MayLackSettings(queues)) RIDGEWAY_RETURN_IF_ERROR(CheckNoNodeIsDown(session));
   const bool searches = is_off && !skips_search;
   if (searches) RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, kSearchSuspension));
-  Status status = searches ? CheckOwnersAreUnique(session) : Status();
+  Status status = searches ? EnsureOwnersAreUnique(session) : Status();
+  if (status.ok()) status = ExtendRestoreSuspensions(session);
   if (status.ok()) status = ConfigureQueues(session, /*enabled=*/true, delay_s);
   if (!searches && !HasSuspension(queues, kSearchSuspension)) return status;
   Status resumption = ResumeGarbageDelivery(session, kSearchSuspension);
@@ -131,14 +155,14 @@ Status EndStartSuspension(Session& session) {
   return ResumeGarbageDelivery(session, kStartSuspension);
 }
 
-Status EndSharingSuspension(Session& session) {
+Status EndSharingSuspension(Session& session, std::string_view reason) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
   if (std::ranges::any_of(queues,
                           [](const auto& queue) { return queue.header().settings().enabled(); })) {
     RIDGEWAY_RETURN_IF_ERROR(CheckOwnersAreUnique(session));
   }
   RIDGEWAY_RETURN_IF_ERROR(CancelLocationsOfExistingFiles(session));
-  return ResumeGarbageDelivery(session, kSharingSuspension);
+  return ResumeGarbageDelivery(session, reason);
 }
 
 }  // namespace ridgeway

@@ -27,8 +27,8 @@ void WarnIfStillSuspended(std::string_view reason, const Status& resumption);
 // Ends kStartSuspension, once every node is up and every voter has logged the settings.
 Status EndStartSuspension(Session& session);
 
-// Ends kSharingSuspension, unless the queue is on and files share a location. First removes the
-// locations of existing files, which the deletion of their copies has queued.
-Status EndSharingSuspension(Session& session);
+// Ends the suspension `reason`, unless the queue is on and files share a location. First removes
+// the locations of existing files, which the deletion of their copies has queued.
+Status EndSharingSuspension(Session& session, std::string_view reason);
 
 }  // namespace ridgeway

@@ -9,6 +9,7 @@
 #include "cli/cut/cluster_cut.h"
 #include "cli/cut/cut_walker.h"
 #include "cli/garbage/live_locations.h"
+#include "cli/output.h"
 #include "shard/recovery/suspension.h"
 
 namespace ridgeway {
@@ -83,6 +84,28 @@ Result<LocationConflicts> RecoveryGuard::FindLocationConflicts(
   }
   conflicts.shared = std::move(shared);
   return conflicts;
+}
+
+Status RecoveryGuard::CancelUncertainLocations(const std::set<ShardId>& recovered_shards) {
+  RIDGEWAY_ASSIGN_OR_RETURN(ends, WaitForQueueEnds(session_));
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
+  QueueEnds starts = GetEndsAtSuspension(queues, kRecoverySuspension);
+  for (const pb::GarbageReply& queue : queues) {
+    // A leader makes a location deliverable only after its write has committed, and not while the
+    // queue is suspended.
+    if (recovered_shards.contains(queue.shard())) {
+      starts[queue.shard()] = queue.header().deliverable_end();
+    }
+  }
+  const auto accept_location = [](const Location&) { return true; };
+  RIDGEWAY_ASSIGN_OR_RETURN(count, CancelLiveLocations(session_, accept_location, ends, starts));
+  if (count > 0) {
+    PrintMessage(
+        fmt::format("removed {} locations from the garbage queue, since uncertain writes may have "
+                    "released them",
+                    count));
+  }
+  return {};
 }
 
 Status RecoveryGuard::ResumeDelivery() {

@@ -34,6 +34,11 @@ class RecoveryGuard {
   // read the whole namespace.
   Result<LocationConflicts> FindLocationConflicts(const recovery::FreedLocations& freed);
 
+  // For `recovered_shards` whose logs do not mark their uncertain writes. Removes each location
+  // that such a write may have queued: on those shards all that were not yet deliverable, and on
+  // the others all since SuspendDelivery. Prints their number.
+  Status CancelUncertainLocations(const std::set<ShardId>& recovered_shards);
+
   // Removes the locations of all files from all queues first.
   Status ResumeDelivery();
 

@@ -21,17 +21,6 @@ namespace {
 constexpr std::string_view kReasonPrefix = "restore-";
 constexpr Duration kClusterTimeTimeout = 10s;
 
-// Returns the end of each queue when `reason` suspended it.
-QueueEnds GetEndsAtSuspension(const GarbageReplies& queues, std::string_view reason) {
-  QueueEnds ends;
-  for (const pb::GarbageReply& queue : queues) {
-    for (const auto& start : queue.header().suspension_starts()) {
-      if (start.reason() == reason) ends[queue.shard()] = start.next_sequence();
-    }
-  }
-  return ends;
-}
-
 Status CheckSuspensionHasLasted(Session& session, const std::string& reason,
                                 const QueueEnds& ends) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
@@ -110,21 +99,38 @@ Status RestoreGuard::CheckQueueHasStayedOff() const {
                 "a queue that is off; run it again with --merge");
 }
 
-Status RestoreGuard::RestoreWhileQueueIsOff(absl::FunctionRef<Status()> restore_entries) const {
-  RIDGEWAY_RETURN_IF_ERROR(CheckQueueHasStayedOff());
-  const Status status = restore_entries();
+// The search of a concurrent 'garbage enable' cannot find the copies that do not exist yet.
+Status RestoreGuard::RestoreWhileQueueIsOff(const std::string& reason,
+                                            absl::FunctionRef<Status()> restore_entries,
+                                            const CreateOutcomes& outcomes) const {
+  Status status = SuspendGarbageDelivery(session_, reason);
+  if (status.ok()) status = CheckQueueHasStayedOff();
+  if (status.ok()) status = restore_entries();
   const Status change = CheckQueueHasStayedOff();
-  if (change.code() != ErrorCode::kVersionMismatch) return status.ok() ? change : status;
-  if (!status.ok()) PrintMessage(status.ToString());
-  RIDGEWAY_RETURN_IF_ERROR(
-      AddContext(change.message(), SuspendGarbageDelivery(session_, kSharingSuspension)));
-  WarnIfStillSuspended(kSharingSuspension, EndSharingSuspension(session_));
-  return AddContext("verify the data of the restored files", change);
+  if (change.code() == ErrorCode::kVersionMismatch) {
+    if (!status.ok() && status.message() != change.message()) PrintMessage(status.ToString());
+    RIDGEWAY_RETURN_IF_ERROR(
+        AddContext(change.message(), SuspendGarbageDelivery(session_, kSharingSuspension)));
+    WarnIfStillSuspended(kSharingSuspension, EndSharingSuspension(session_, kSharingSuspension));
+    status = AddContext("verify the data of the restored files", change);
+  } else if (!change.ok()) {
+    WarnIfStillSuspended(reason, change);
+    return status.ok() ? change : status;
+  }
+  WarnIfStillSuspended(reason, outcomes.has_unknown_outcome
+                                   ? Status(ErrorCode::kOutcomeUnknown, "some creates got no reply")
+                                   : ResumeGarbageDelivery(session_, reason));
+  return status;
 }
 
-Status RestoreGuard::GuardSharedLocations(bool adds_owners,
-                                          absl::FunctionRef<Status()> restore_entries) const {
-  if (!may_deliver_) return RestoreWhileQueueIsOff(restore_entries);
+Status RestoreGuard::GuardSharedLocations(std::string_view restore_name, bool adds_owners,
+                                          absl::FunctionRef<Status()> restore_entries,
+                                          const CreateOutcomes& outcomes) const {
+  if (!may_deliver_) {
+    const std::string reason = fmt::format("{}{:08x}", kUncheckedRestorePrefix,
+                                           HashName(metadata_.cluster_id(), restore_name));
+    return RestoreWhileQueueIsOff(reason, restore_entries, outcomes);
+  }
   if (!adds_owners) {
     if (initial_settings_.enabled() || !final_settings_.enabled()) return restore_entries();
     RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocationsInCluster(session_));
@@ -138,7 +144,7 @@ Status RestoreGuard::GuardSharedLocations(bool adds_owners,
   }
   // After a failure, a create that got no reply could still add an owner.
   WarnIfStillSuspended(kSharingSuspension,
-                       status.ok() ? EndSharingSuspension(session_)
+                       status.ok() ? EndSharingSuspension(session_, kSharingSuspension)
                                    : Status(ErrorCode::kExists, "files may share locations"));
   return status;
 }
@@ -162,12 +168,8 @@ Result<QueueEnds> RestoreGuard::SuspendAndSearchQueues(std::string_view reason_p
   RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session_, reason));
   RIDGEWAY_RETURN_IF_ERROR(CheckBackupIsRestorable());
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
-  std::set<std::string> reasons;
-  for (const pb::GarbageReply& queue : queues) {
-    reasons.insert(queue.header().suspensions().begin(), queue.header().suspensions().end());
-  }
-  for (const std::string& earlier_reason : reasons) {
-    if (earlier_reason == reason || !earlier_reason.starts_with(reason_prefix)) continue;
+  for (const std::string& earlier_reason : ListSuspensions(queues, reason_prefix)) {
+    if (earlier_reason == reason) continue;
     RIDGEWAY_RETURN_IF_ERROR(ResumeAfterInterruption(session_, earlier_reason));
   }
   QueueEnds ends = GetEndsAtSuspension(queues, reason);
@@ -234,7 +236,9 @@ Status ResumeAfterInterruption(Session& session, std::string_view reason) {
         reason);
   }
   if (reason == kStartSuspension) return EndStartSuspension(session);
-  if (reason == kSharingSuspension) return EndSharingSuspension(session);
+  if (reason == kSharingSuspension || reason.starts_with(kUncheckedRestorePrefix)) {
+    return EndSharingSuspension(session, reason);
+  }
   if (reason.starts_with(kReasonPrefix)) {
     RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
     RIDGEWAY_RETURN_IF_ERROR(

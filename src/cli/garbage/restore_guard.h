@@ -39,8 +39,12 @@ class RestoreGuard {
 
   // Runs `restore_entries`, so that no location with two owners is delivered. `adds_owners` states
   // that it creates such files, which matters only with may_deliver. If any remain, their paths are
-  // printed, and the delivery stays suspended. Without may_deliver, fails if the settings change.
-  Status GuardSharedLocations(bool adds_owners, absl::FunctionRef<Status()> restore_entries) const;
+  // printed, and the delivery stays suspended. Without may_deliver, it holds a suspension, and
+  // fails if the settings change. All attempts of one restore have the same `restore_name`, so the
+  // last one ends that suspension.
+  Status GuardSharedLocations(std::string_view restore_name, bool adds_owners,
+                              absl::FunctionRef<Status()> restore_entries,
+                              const CreateOutcomes& outcomes) const;
 
   // Gives a cluster whose queue no administrator has configured the settings of the backup.
   Status RestoreSettings() const;
@@ -60,7 +64,9 @@ class RestoreGuard {
 
   // Fails if a restore that compares no locations may have overlapped the start of the queue.
   Status CheckQueueHasStayedOff() const;
-  Status RestoreWhileQueueIsOff(absl::FunctionRef<Status()> restore_entries) const;
+  Status RestoreWhileQueueIsOff(const std::string& reason,
+                                absl::FunctionRef<Status()> restore_entries,
+                                const CreateOutcomes& outcomes) const;
 
   // Returns the ends of the queues if they have a restored location, and otherwise no ends.
   Result<QueueEnds> SuspendAndSearchQueues(std::string_view reason_prefix,

@@ -62,7 +62,7 @@ pb::ShardRequest Migration::MakeImportRequest(const Partition& partition) const 
   const GarbageQueue& queue = context_.state.name_space.store().garbage_queue();
   for (const std::string& reason : queue.header().suspensions()) {
     if (reason == kRecoverySuspension) staged.set_has_recovery_suspension(true);
-    if ((reason == kStartSuspension || reason == kSharingSuspension) && queue.is_enabled() &&
+    if (IsSuspensionInherited(reason) && queue.is_enabled() &&
         context_.state.feature_version >= kInheritedSuspensionsFeatureVersion) {
       staged.add_inherited_suspensions(reason);
     }

@@ -14,7 +14,15 @@ inline constexpr std::string_view kStartSuspension = "first-settings";
 // A restore has left files that share a location.
 inline constexpr std::string_view kSharingSuspension = "shared-locations";
 
-// A new shard gets the last two with its first partition. See pb::ImportIntent.
+// Starts the reason of a restore that compares no locations, because it found the queue off.
+inline constexpr std::string_view kUncheckedRestorePrefix = "unchecked-restore-";
+
 inline constexpr uint32_t kInheritedSuspensionsFeatureVersion = 6;
+
+// True if a new shard gets `reason` with its first partition. See pb::ImportIntent.
+constexpr bool IsSuspensionInherited(std::string_view reason) {
+  return reason == kStartSuspension || reason == kSharingSuspension ||
+         reason.starts_with(kUncheckedRestorePrefix);
+}
 
 }  // namespace ridgeway
