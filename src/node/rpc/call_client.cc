@@ -19,6 +19,7 @@ constexpr Duration kMinProbeDelay = 10ms;
 constexpr Duration kMaxProbeDelay = 200ms;
 constexpr size_t kMaxProbeBytes = 32 << 10;
 constexpr Duration kRelayUnresponsiveTimeout = 400ms;
+constexpr Duration kSelfProbeDelay = 1s;
 
 // Two replicas with stale views may name each other as the leader.
 constexpr uint32_t kMaxImmediateRedirectCount = 2;
@@ -267,7 +268,13 @@ void CallClient::SendProbes(Destination& destination) {
   if (is_searching) {
     RIDGEWAY_COVER("call.leader_search");
     std::vector<NodeId> nodes = GetReplicas(destination.group);
-    for (const NodeId node : {leader, destination.hinted_leader}) {
+    // A recovery may have made this node lead the controller although the map names it as no
+    // replica.
+    // The map learns that only from this node's report.
+    const bool probes_itself =
+        destination.group == kControllerGroup && now - unanswered_since >= kSelfProbeDelay;
+    for (const NodeId node :
+         {leader, destination.hinted_leader, probes_itself ? messenger_.local_node() : kNoNode}) {
       if (node != kNoNode && !absl::c_linear_search(nodes, node)) nodes.push_back(node);
     }
     if (has_probed_leader) std::erase(nodes, leader);
