@@ -8,3 +8,5 @@ target_link_libraries(ridgeway_combinations PUBLIC ridgeway_simulated_faults rid
 
 add_executable(ridgeway-simulate-combinations main.cc)
 target_link_libraries(ridgeway-simulate-combinations PRIVATE ridgeway_combinations CLI11::CLI11)
+
+ridgeway_add_test(combination ridgeway_combinations)

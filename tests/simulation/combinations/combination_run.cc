@@ -28,9 +28,10 @@ struct WorkingDirectory {
 class CombinationRun {
  public:
   CombinationRun(uint64_t seed, const CombinationOptions& options)
-      : world_(seed, options.prints_trace) {
+      : script_(options.script), world_(seed, options.prints_trace) {
     for (const auto& [name, type] : GetFeatureTypes()) {
-      const bool is_drawn = world_.simulator().GetRandom().GenerateBool(type.probability);
+      const bool is_drawn = script_ ? name.starts_with("check_")
+                                    : world_.simulator().GetRandom().GenerateBool(type.probability);
       if (options.excluded_features.contains(name)) continue;
       if (!is_drawn && !options.required_features.contains(name)) continue;
       features_.push_back(type.create_feature(world_));
@@ -60,7 +61,7 @@ class CombinationRun {
   void RunPhases(Actor& actor) {
     WaitUntilSettled(actor);
     RunPhase(actor, &Feature::PrepareCluster);
-    RunActivePhase(actor);
+    script_ ? script_(world_, actor) : RunActivePhase(actor);
     WaitUntilSettled(actor);
     RunPhase(actor, &Feature::CompleteProcedures);
     WaitUntilSettled(actor);
@@ -123,7 +124,8 @@ class CombinationRun {
     }
   }
 
-  // Declared first, because the nodes call the features until the world is destroyed.
+  const std::function<void(World&, Actor&)> script_;
+  // Declared before the world, because the nodes call the features until the world is destroyed.
   std::vector<std::unique_ptr<Feature>> features_;
   World world_;
   std::vector<std::string> drawn_names_;

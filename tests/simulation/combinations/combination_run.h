@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -8,10 +9,16 @@
 
 namespace ridgeway::simulation {
 
+class Actor;
+class World;
+
 struct CombinationOptions {
   std::set<std::string> required_features;
   std::set<std::string> excluded_features;
   bool prints_trace = false;
+  // For a regression test. If set, it replaces the active phase, and only the checkers and the
+  // required features run.
+  std::function<void(World&, Actor&)> script;
 };
 
 std::vector<std::string> ListFeatureNames();

@@ -81,7 +81,10 @@ class GarbageDeliveryChecker final : public Feature {
     const auto settings = settings_->GetPossibilities(
         start,
         removal != removal_times_.end() && removal->second > start ? removal->second : Now());
-    const bool is_certain = before.incarnation() == after.incarnation() &&
+    // The commit of a rename that a recovery is unsure of frees nothing.
+    const bool is_decided_by_recovery = start <= last_recovery_time_;
+    const bool is_certain = !is_decided_by_recovery &&
+                            before.incarnation() == after.incarnation() &&
                             store_->GetObject(id).owners.empty() && !IsInTransit(id);
     may_be_queued_[id] |= settings.may_be_enabled || after.is_offline();
     if (is_certain && !settings.may_be_disabled) undelivered_[id] = {Now(), after.id, after.index};
@@ -91,6 +94,7 @@ class GarbageDeliveryChecker final : public Feature {
     if (!before.garbage.suspensions().empty() || before.voters != after.voters)
       blocked_times_[after.id] = Now();
     if (before.incarnation() == after.incarnation()) return;
+    last_recovery_time_ = Now();
     std::erase_if(undelivered_, [&](const auto& item) { return item.second.shard == after.id; });
     for (auto& [id, may_be_queued] : may_be_queued_) may_be_queued = true;
   }
@@ -132,6 +136,7 @@ class GarbageDeliveryChecker final : public Feature {
   std::map<ObjectId, bool> may_be_queued_;
   std::map<ObjectId, TimePoint> removal_times_;
   std::map<ShardId, TimePoint> blocked_times_;
+  TimePoint last_recovery_time_;
 };
 
 const FeatureRegistration<GarbageDeliveryChecker> kRegistration("check_garbage_delivery", 1);

@@ -104,7 +104,10 @@ class QuotaLimitChecker final : public Feature {
     for (const std::string& path : model_->ListPaths()) {
       if (!IsBelowQuota(target, path)) continue;
       const QuotaSample& last = model_->GetSamples(path, Now()).back().second;
-      if (!HasAlwaysHeld(path, start, has_room) || (!is_final && !last.is_owner_serving)) return;
+      const bool knows_of_silence =
+          world_.GetStableSince() + kSilenceDetectionTime < call.start_time;
+      if (last.directory != 0 && !last.is_owner_serving && !(is_final && knows_of_silence)) return;
+      if (!HasAlwaysHeld(path, start, has_room)) return;
     }
     world_.Fail("{} {} {} returned {}, although no quota was full", call.operation, call.path,
                 call.destination, GetErrorName(call.status.code()));

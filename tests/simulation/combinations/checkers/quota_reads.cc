@@ -51,7 +51,8 @@ class QuotaReadChecker final : public Feature {
   }
 
   static bool HasUsage(const Quota& quota, const QuotaSample& sample) {
-    return !quota.is_exact || sample.is_moving ||
+    const bool has_limits = quota.limits.entry_count || quota.limits.size_bytes;
+    return !quota.is_exact || !has_limits || sample.is_moving ||
            (quota.entry_count >= sample.min_usage.entry_count &&
             quota.entry_count <= sample.max_usage.entry_count &&
             quota.size_bytes >= sample.min_usage.size_bytes &&
@@ -67,6 +68,8 @@ class QuotaReadChecker final : public Feature {
                                  [&](const auto& item) { return matches(quota, item.second); });
     };
     if (has_held(HasLimits) && has_held(HasUsage)) return;
+    // One step of a shard can set a quota, and clear it or remove its directory.
+    if (operation == "set_quota" && !quota.is_exact && !HasLimits(quota, QuotaSample())) return;
     const QuotaSample& last = samples.back().second;
     world_.Fail(
         "{} of {} returned after {:.6f} s {} of {} entries and {} of {} bytes (exact: {}), which "

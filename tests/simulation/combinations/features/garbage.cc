@@ -29,10 +29,12 @@ class GarbageCollection final : public Feature {
     while (WaitForNextAction(actor, 1s)) {
       if (!random_.GenerateBool(change_probability)) {
         EndSuspensions(actor);
-      } else if (random_.GenerateBool(0.65)) {
+        continue;
+      }
+      if (random_.GenerateBool(0.5)) ReplaceFileAndCrashParticipant(actor);
+      if (random_.GenerateBool(0.65)) {
         EnableQueue(actor);
       } else {
-        if (random_.GenerateBool(0.5)) ReplaceFileAndCrashParticipant(actor);
         world_.RunCommand(actor, "garbage disable --timeout 2");
       }
     }
@@ -65,7 +67,8 @@ class GarbageCollection final : public Feature {
       for (const auto& [id, shard] : world_.observer().shards()) {
         const std::optional<size_t> leader_index = world_.cluster().FindLeaderIndex(id);
         if (!leader_index || !shard.HasLockOn(destination)) continue;
-        world_.faults().EndFaultAfter(world_.faults().CrashNode(*leader_index), 1s);
+        actor.Sleep(300us);  // Its reply to the prepare leaves first.
+        world_.faults().EndFaultAfter(world_.faults().CrashNode(*leader_index), 100ms);
         return actor.Sleep(5ms);
       }
       actor.Sleep(200us);

@@ -3,6 +3,8 @@
 #include "base/path.h"
 #include "base/trash_path.h"
 #include "simulation/combinations/feature.h"
+#include "simulation/combinations/models/garbage_settings.h"
+#include "simulation/combinations/models/object_store.h"
 
 namespace ridgeway::simulation {
 namespace {
@@ -10,11 +12,21 @@ namespace {
 // Restores a final backup into a new cluster, which must then have the same entries, trash and
 // quotas. After users have moved entries there, a repeated restore must give no object a second
 // owner.
+// An older backup must be refused if an object of its files was freed.
 class ReplacementCluster final : public Feature {
  public:
   using Feature::Feature;
 
+  void RunActivePhase(Actor& actor) override {
+    while (WaitForNextAction(actor, 3s)) {
+      const OldBackup backup{world_.CreateFileName(), Now()};
+      if (world_.RunCommand(actor, "backup " + backup.file_name).has_succeeded())
+        old_backups_.push_back(backup);
+    }
+  }
+
   void CheckFinalState(Actor& actor) override {
+    if (!old_backups_.empty() && random_.GenerateBool(0.6)) RestoreOldBackups(actor);
     const std::string file_name = world_.CreateFileName();
     const std::multiset<std::string> expected = DescribeNamespace(world_.observer());
     const CommandRecord backup = world_.RunCommand(actor, "backup " + file_name);
@@ -44,11 +56,43 @@ class ReplacementCluster final : public Feature {
     observer.PollReplicas();
     for (const auto& [object, paths] : observer.FindSharedObjects())
       world_.Fail("a repeated restore gave object {} the owners {}", object, paths);
-    for (size_t index = 0; index < cluster.GetNodeCount(); ++index)
-      cluster.GetMachine(index).Kill();
+    StopCluster(cluster);
   }
 
  private:
+  struct OldBackup {
+    std::string file_name;
+    TimePoint start_time;
+  };
+
+  // A new cluster cannot know of settings that changed after the backup.
+  void RestoreOldBackups(Actor& actor) {
+    SimulatedCluster& cluster = world_.AddCluster();
+    StateObserver observer(world_.simulator(), cluster);
+    actor.Sleep(3s);
+    for (const OldBackup& backup : old_backups_) {
+      const auto settings =
+          world_.GetModel<GarbageSettingsModel>().GetPossibilities(backup.start_time, Now());
+      if (settings.may_be_disabled || settings.min_delay != settings.max_delay) continue;
+      std::set<ObjectId> freed_objects = world_.GetModel<ObjectStore>().ListFreedObjects();
+      const CommandRecord restore =
+          world_.RunCommand(actor, "restore --threads 1 " + backup.file_name, nullptr, &cluster);
+      observer.PollReplicas();
+      observer.VisitEntries([&](const ShardView&, EntryId, const EntryView& entry) {
+        for (const ObjectId object : entry.objects) {
+          if (restore.has_succeeded() && freed_objects.contains(object))
+            world_.Fail("a new cluster restored {} with the freed object {}", entry.path, object);
+        }
+      });
+    }
+    StopCluster(cluster);
+  }
+
+  static void StopCluster(SimulatedCluster& cluster) {
+    for (size_t node_index = 0; node_index < cluster.GetNodeCount(); ++node_index)
+      cluster.GetMachine(node_index).Kill();
+  }
+
   static std::multiset<std::string> DescribeNamespace(const StateObserver& observer) {
     std::multiset<std::string> lines;
     observer.VisitEntries([&](const ShardView&, EntryId, const EntryView& entry) {
@@ -96,6 +140,8 @@ class ReplacementCluster final : public Feature {
     });
     if (!command.empty()) world_.RunCommand(actor, command, nullptr, &cluster);
   }
+
+  std::vector<OldBackup> old_backups_;
 };
 
 const FeatureRegistration<ReplacementCluster> kRegistration("replacement_cluster", 0.25);

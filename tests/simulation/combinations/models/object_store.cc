@@ -46,6 +46,14 @@ void ObjectStore::FreeDeliveredObjects(const CallRecord& call) {
   }
 }
 
+std::set<ObjectId> ObjectStore::ListFreedObjects() const {
+  std::set<ObjectId> ids;
+  for (const auto& [id, object] : objects_) {
+    if (object.is_freed) ids.insert(id);
+  }
+  return ids;
+}
+
 std::string ObjectStore::FindOwnerPath(ObjectId id) const {
   std::string path;
   world_.observer().VisitEntries([&](const ShardView& shard, EntryId, const EntryView& entry) {

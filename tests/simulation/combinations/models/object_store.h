@@ -22,6 +22,8 @@ class ObjectStore {
 
   const Object& GetObject(ObjectId id) { return objects_[id]; }
 
+  std::set<ObjectId> ListFreedObjects() const;
+
   // Returns the path of a file that has `id`, or an empty string.
   std::string FindOwnerPath(ObjectId id) const;
 
