@@ -65,6 +65,7 @@ class CacheWriter(FileWriter):
         with self._discard_on_error():
             for block in predecessor._object.read_blocks():
                 self.write(block)
+        self._copied_bytes = self.written_bytes
 
     def start_compression(self, create_compressor: Callable[..., Any]) -> None:
         if "r" in self.mode:
@@ -117,7 +118,8 @@ class CacheWriter(FileWriter):
         obsolete_paths = [entry.get_local_path() for entry in self.cache_entries]
         try:
             super().commit()
-            if self.keeps_cached_copy:
+            # An unclosed file may have been merged, renamed or discarded.
+            if self.keeps_cached_copy and not self.is_unclosed:
                 with contextlib.suppress(OSError):
                     os.replace(self.name, obsolete_paths[0])
                     del obsolete_paths[0]

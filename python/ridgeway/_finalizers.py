@@ -5,7 +5,9 @@ from __future__ import annotations
 import atexit
 import ctypes
 import gc
+import multiprocessing.util
 import sys
+import threading
 from collections.abc import Callable, Sequence
 from types import FrameType, FunctionType, ModuleType
 
@@ -48,8 +50,23 @@ def call_after_exit_handlers(function: Callable[[], None]) -> None:
     atexit.register(id, _DeferredCall(function))
 
 
-def finalize_owners(objects: Sequence[object]) -> None:
-    """Runs the finalizers of the objects that reference `objects`, from the outermost.
+def call_at_forked_worker_exit(function: Callable[[], None]) -> None:
+    """A forked worker of multiprocessing ends with os._exit, and so runs no exit handlers."""
+    def call_in_worker() -> None:
+        if multiprocessing.parent_process() and multiprocessing.get_start_method() != "spawn":
+            # The worker's next step. It joins the threads, which may still write.
+            threading._shutdown()  # type: ignore[attr-defined]
+            function()
+
+    def register_finalizer(_: object = None) -> None:
+        multiprocessing.util.Finalize(None, call_in_worker, exitpriority=-sys.maxsize)
+
+    register_finalizer()  # This process may already be a worker.
+    multiprocessing.util.register_after_fork(sys, register_finalizer)
+
+
+def finalize_owners(objects: Sequence[object], owner_type: type = object) -> None:
+    """Runs the finalizers of each `owner_type` that references `objects`, from the outermost.
 
     Only for the exit, which would run them next. Python runs no finalizer twice.
     """
@@ -59,4 +76,5 @@ def finalize_owners(objects: Sequence[object]) -> None:
                        if not issubclass(type(owner), (FrameType, FunctionType, ModuleType, type))])
     for level in reversed(levels[1:]):
         for owner in level:
-            ctypes.pythonapi.PyObject_CallFinalizer(ctypes.py_object(owner))
+            if issubclass(type(owner), owner_type):
+                ctypes.pythonapi.PyObject_CallFinalizer(ctypes.py_object(owner))

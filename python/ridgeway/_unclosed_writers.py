@@ -1,4 +1,4 @@
-"""Stores the writers that are still open when the interpreter exits.
+"""Stores the writers that are still open when the interpreter or a forked worker exits.
 
 Their own finalizers would run too late, or never: an exiting interpreter has stopped the threads of
 the object store, and can neither import a module nor call `open`.
@@ -7,14 +7,20 @@ the object store, and can neither import a module nor call `open`.
 from __future__ import annotations
 
 import contextlib
+import functools
 import gc
-import itertools
+import io
 import sys
 import traceback
 import weakref
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TYPE_CHECKING, Any
 
-from ridgeway._finalizers import call_after_exit_handlers, finalize_owners
+import fsspec.asyn
+
+from ridgeway._finalizers import (call_after_exit_handlers, call_at_forked_worker_exit,
+                                  finalize_owners)
 
 if TYPE_CHECKING:
     from ridgeway._writers import FileWriter
@@ -24,15 +30,17 @@ if TYPE_CHECKING:
 open_writers: weakref.WeakKeyDictionary[FileWriter, object] = weakref.WeakKeyDictionary()
 
 
-class WriteOrder:
-    """Numbers this process's writers of one path, so that a late finalizer undoes no retry."""
+class _InlineExecutor(ThreadPoolExecutor):
+    """At the exit, thread pools refuse work, such as an asynchronous store's name resolution."""
 
-    def __init__(self) -> None:
-        self.sequences = itertools.count(1)
-        self.last_overwrite_sequence = 0
-
-
-write_orders: weakref.WeakValueDictionary[object, WriteOrder] = weakref.WeakValueDictionary()
+    def submit(self, function: Callable[..., Any], /, *arguments: Any,
+               **options: Any) -> Future[Any]:
+        future: Future[Any] = Future()
+        try:
+            future.set_result(function(*arguments, **options))
+        except Exception as error:
+            future.set_exception(error)
+        return future
 
 
 def _list_arrow_streams() -> list[Any]:
@@ -44,24 +52,30 @@ def _list_arrow_streams() -> list[Any]:
     return [item for stream_type in stream_types for item in objects if type(item) is stream_type]
 
 
-def _store_open_writers() -> None:
+def _store_open_writers(is_forked_worker: bool = False) -> None:
     with contextlib.ExitStack() as locks:
         writers = [writer for reference in open_writers.keyrefs()
                    if (writer := reference()) is not None and writer.lock_for_exit(locks)]
         if not writers:
             return
-        streams = _list_arrow_streams()
-        finalize_owners(writers + streams)
+        with contextlib.suppress(RuntimeError):  # Python 3.12 cannot start the loop's thread now.
+            fsspec.asyn.get_loop().set_default_executor(_InlineExecutor())
+        # A worker's other objects may be copies, whose finalizers would damage the parent's files.
+        streams = [] if is_forked_worker else _list_arrow_streams()
+        finalize_owners(writers + streams, io.IOBase if is_forked_worker else object)
         for writer in writers:
             writer.is_unclosed = True
         for stream in streams:
             with contextlib.suppress(OSError, ValueError):  # A failed write discards its file.
                 stream.close()
-        for writer in writers:
-            try:
-                writer.finalize()
-            except Exception:
-                traceback.print_exc()
+        with contextlib.redirect_stderr(sys.__stderr__):  # sys.stderr may be one of `writers`.
+            for writer in writers:
+                try:
+                    writer.finalize()
+                except Exception:
+                    with contextlib.suppress(OSError, ValueError):
+                        traceback.print_exc()
 
 
 call_after_exit_handlers(_store_open_writers)
+call_at_forked_worker_exit(functools.partial(_store_open_writers, is_forked_worker=True))

@@ -21,7 +21,7 @@ from fsspec.core import OpenFile
 from fsspec.implementations.zip import ZipFileSystem
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
-from ridgeway import Entry, Location, VersionMismatchError
+from ridgeway import Entry, Location
 from ridgeway._call_stack import (find_wrapper_exception, is_below_finalizer,
                                   is_called_by_encoder_close, is_called_by_failed_wrapper_block,
                                   is_called_by_finalizer, is_called_by_open_file_block,
@@ -29,20 +29,18 @@ from ridgeway._call_stack import (find_wrapper_exception, is_below_finalizer,
                                   is_called_by_zip_member_close, list_block_exceptions,
                                   list_call_sites, list_fsspec_callers, list_wrapper_exits)
 from ridgeway._contents import Contents
-from ridgeway._errors import is_refusal
+from ridgeway._errors import is_early_exit, is_refusal
 from ridgeway._finalizers import call_after_other_finalizers
 from ridgeway._new_object import NewObject
 from ridgeway._replaced_files import copy_to_trash
-from ridgeway._unclosed_writers import WriteOrder, open_writers, write_orders
+from ridgeway._unclosed_writers import open_writers
 from ridgeway._wrappers import create_open_file_error
+from ridgeway._write_order import WriteOrder
 from ridgeway.object_store import ObjectStore
 
 _OPEN_URL_CODE = fsspec.core.open.__code__
 
 _EXIT_LOCK_TIMEOUT_S = 1
-
-# Another client has changed the path since its lookup.
-_CONFLICT_ERRORS = (FileExistsError, FileNotFoundError, VersionMismatchError)
 
 
 class _Codec:
@@ -109,9 +107,10 @@ class FileWriter(io.BufferedIOBase):
         self.has_last_write_failed = False  # Or it was the end of a wrapper's failed block.
         self._object = NewObject(store)
         self._output: Any = self._object  # Or a compressor that writes to it.
-        self._offset = 0
+        self.written_bytes = 0
         self._appended_version: int | None = None
-        self._is_finished = False  # Committed or discarded.
+        self._copied_bytes = 0  # The prefix of the object that is a copy of `_appended_version`.
+        self._is_finished = True  # Committed, discarded or not yet open.
         self._error: BaseException | None = None
         self._failed_block_count = len(list_block_exceptions())
         self._finalizer_call_site: tuple[int, int] | None = None
@@ -125,9 +124,9 @@ class FileWriter(io.BufferedIOBase):
         self._opening_thread = threading.current_thread()
         self.is_unclosed = False  # The program has left it to a finalizer or to the exit.
         self._trashed_directory: str | None = None
-        self._order = write_orders.setdefault(
-            (file_system.storage_options.get("config"), posixpath.normpath(path)), WriteOrder())
-        self._sequence = next(self._order.sequences)
+        self.order = WriteOrder(self)
+        self.order.file.writers[self] = None
+        self._is_finished = False
         open_writers[self] = self._output
 
     @property
@@ -141,11 +140,13 @@ class FileWriter(io.BufferedIOBase):
         self._is_in_block = True
         return super().__enter__()
 
-    def __exit__(self, exception_type: object, *details: object) -> None:
-        if exception_type is GeneratorExit and not self.closed:  # The program sees no exception.
-            warnings.warn(f"{self.path!r} was not written, because its generator was closed",
-                          RuntimeWarning)
-        self._finish() if exception_type is None else self.discard()
+    def __exit__(self, exception_type: object, error: object = None, *details: object) -> None:
+        if exception_type is None:
+            self._finish()
+        elif is_early_exit(error) and self.is_pending() and not self._has_failed():
+            self._finish_unclosed()
+        else:
+            self.discard()
 
     def __del__(self) -> None:
         # In a cycle, the finalizer of an owner that closes this file may run after this one.
@@ -160,13 +161,18 @@ class FileWriter(io.BufferedIOBase):
             return
         if threading.current_thread() is fsspec.asyn.iothread[0]:  # The store may wait for it.
             return threading.Thread(target=self.finalize, daemon=False).start()
-        if (self.closed or not self.autocommit or self._error or self.has_last_write_failed
-                or self._sequence < self._order.last_overwrite_sequence):
+        if self.closed or not self.autocommit or self._has_failed():
             omitted_step = "committed" if self.closed else "closed"
             self.discard()
             message = f"{self.path!r} was not {omitted_step}, so it was not written"
             self._error = OSError(errno.ECANCELED, message)
             return warnings.warn(message, RuntimeWarning)
+        self._finish_unclosed()
+
+    def _has_failed(self) -> bool:
+        return self._error is not None or self.has_last_write_failed
+
+    def _finish_unclosed(self) -> None:
         self.is_unclosed = True
         self._finish()
         if self._trashed_directory is not None:
@@ -206,7 +212,7 @@ class FileWriter(io.BufferedIOBase):
         return writable_call_site == list_call_sites()[0]
 
     def tell(self) -> int:
-        return self._offset
+        return self.written_bytes
 
     def write(self, data: Any) -> int:
         self._check_open()  # In a forked child, a thread that no longer exists may hold the lock.
@@ -216,7 +222,7 @@ class FileWriter(io.BufferedIOBase):
             data = data if isinstance(data, bytes) else memoryview(data).tobytes()
             with self._discard_on_error():
                 self._output.write(data)
-            self._offset += len(data)
+            self.written_bytes += len(data)
             self.has_last_write_failed = (sys.exc_info()[1] is not None
                                           and is_called_by_failed_wrapper_block())
             self._ends_with_trailer = (not self.autocommit and is_called_by_encoder_close(self)
@@ -254,6 +260,7 @@ class FileWriter(io.BufferedIOBase):
                 self.write(contents.read_range(offset, offset + block_bytes))
         if "w" not in self.mode:
             self._appended_version = contents.entry.version
+            self._copied_bytes = contents.entry.size
 
     def can_start_compression(self) -> bool:
         return self._output is self._object
@@ -262,7 +269,7 @@ class FileWriter(io.BufferedIOBase):
         """Compresses all later writes. `create_compressor` is a value of fsspec's registry."""
         self._output = create_compressor(self._object, mode="w")
         open_writers[self] = self._output
-        self._offset = 0
+        self.written_bytes = 0
 
     def close(self) -> None:
         """Raises unless the contents are stored, wait for a transaction, or had been discarded.
@@ -275,14 +282,14 @@ class FileWriter(io.BufferedIOBase):
             return
         error = find_wrapper_exception()
         if OpenFile.__exit__.__code__ in list_fsspec_callers():
-            self.__exit__(None if error is None else type(error))
+            self.__exit__(None if error is None else type(error), error)
         elif error is None and (list_wrapper_exits() or not self._has_failed_block()):
             self._finish()
         elif self._is_in_block:
             self._close_object()
         elif not self.closed and (error is not None or is_called_by_wrapper()):
             error = error or list_block_exceptions()[0]
-            self.__exit__(type(error))
+            self.__exit__(type(error), error)
             raise error  # This call must not report success.
         else:
             self._finish()
@@ -318,18 +325,23 @@ class FileWriter(io.BufferedIOBase):
         self._close_object()
         if not self.is_pending():
             return
+        if self.is_unclosed and (self.order.file.path is None
+                                 or self.order.overwritten_offset == self.written_bytes):
+            self.discard()
+            return warnings.warn(f"{self.path!r} was not closed before this process removed or "
+                                 "replaced it, so it was not written", RuntimeWarning)
         with self._discard_on_error():
             self._is_finished = True
             # From here on a file may have the object, so only a refusal lets discard delete it.
             locations, self._object.locations = self._object.locations, []
             try:
-                self.committed_version = self._store_entry(locations).version
+                entry = self._store_entry(locations)
             except OSError as error:
                 if is_refusal(error):
                     self._object.locations = locations
                 raise
-        if "a" not in self.mode:
-            self._order.last_overwrite_sequence = self._sequence
+        self.committed_version = entry.version
+        self.order.record_commit(self, entry)
 
     def discard(self) -> None:
         """Deletes the object, unless a file may have it."""
@@ -404,11 +416,9 @@ class FileWriter(io.BufferedIOBase):
         if self.is_unclosed:
             return self._store_unclosed_entry(locations, version)
         if version is not None:
-            return self._update_entry(locations, version)
+            return self.fs.client.update(self.path, self._object.tell(), locations,
+                                         if_version=version)
         return self._create_entry(self.path, locations, replace="w" in self.mode)
-
-    def _update_entry(self, locations: list[Location], version: int) -> Entry:
-        return self.fs.client.update(self.path, self._object.tell(), locations, if_version=version)
 
     def _create_entry(self, path: str, locations: list[Location], replace: bool = False) -> Entry:
         client = self.fs.client
@@ -422,28 +432,74 @@ class FileWriter(io.BufferedIOBase):
             return client.create(path, size, locations, replace=replace)
 
     def _store_unclosed_entry(self, locations: list[Location], version: int | None) -> Entry:
-        """Replaces only a version of the file that is in the trash. The path is never missing."""
-        overwrites = "w" in self.mode
-        while True:
-            is_entry_sent = False
-            try:
-                if version is None and not (overwrites and self.fs.exists(self.path)):
-                    is_entry_sent = True
-                    return self._create_entry(self.path, locations)
-                contents = self.fs._get_contents(self.path)
-                self._trashed_directory = copy_to_trash(self.fs.client, self.fs.object_store,
-                                                        self.path, contents)
+        """Replaces only contents that this process knows, and that are in the trash."""
+        path = self.order.file.path or self.path
+        merged = NewObject(self.fs.object_store)
+        is_entry_sent = False
+        try:
+            contents = self.fs._get_contents(path) if self.fs.exists(path) else None
+            self._check_replaceable(contents and contents.entry, version)
+            if contents is None:
                 is_entry_sent = True
-                return self._update_entry(locations, version or contents.entry.version)
-            except OSError as error:
-                if is_entry_sent and not is_refusal(error):
-                    raise
-                if overwrites and is_refusal(error) and isinstance(error, _CONFLICT_ERRORS):
-                    continue
-                other_path = f"{self.path}.unclosed-{secrets.token_hex(4)}"
-                self._create_entry(other_path, locations)
-                raise OSError(errno.EIO, f"the unclosed file is stored as {other_path!r}, because "
-                              "it cannot safely replace the existing one", self.path) from error
+                return self._create_entry(path, locations)
+            size = self._object.tell()
+            if self.order.appended_bytes or ("a" in self.mode
+                                             and version != contents.entry.version):
+                merged.writelines(self._read_merged_blocks(contents, locations))
+                merged.complete_object()
+                size = merged.tell()
+            if contents.entry.size:
+                self._trashed_directory = copy_to_trash(self.fs.client, self.fs.object_store,
+                                                        path, contents)
+            is_entry_sent = True
+            entry = self.fs.client.update(path, size, merged.locations or locations,
+                                          if_version=contents.entry.version)
+        except OSError as error:
+            if is_entry_sent and not is_refusal(error):
+                raise
+            merged.delete_object()
+            description = self._store_sibling(path, locations)
+            raise OSError(errno.EIO, f"the unclosed file is {description}, because it cannot "
+                          "safely replace the existing one", path) from error
+        if merged.locations:
+            self._object.locations = locations
+            self._object.delete_object()
+        return entry
+
+    def _check_replaceable(self, entry: Entry | None, version: int | None) -> None:
+        former_bytes = (entry.size if entry else 0) - self.order.appended_bytes
+        if (not self.order.file.has_contents_of(entry) or self.order.overwritten_offset is not None
+                or min(former_bytes, self.order.appended_bytes) < 0  # A cache's writer truncated.
+                or ("w" in self.mode and self.order.earlier_close_offset == self.written_bytes)
+                or ("x" in self.mode and former_bytes)
+                or ("r" in self.mode and version != (entry and entry.version))):
+            raise OSError(errno.ESTALE, "the file has changed since it was opened", self.path)
+
+    def _read_merged_blocks(self, contents: Contents, locations: list[Location]) -> Iterator[bytes]:
+        """Yields the bytes of earlier writers (in mode "a"), of this one, and of later appends."""
+        def read_object_range(start: int, end: int) -> bytes:
+            data = self.fs.object_store.read_range(locations[0], start, end)
+            if len(data) != end - start:
+                raise OSError(errno.EIO, f"the object {locations[0]} is truncated", self.path)
+            return data
+
+        block_bytes = AbstractBufferedFile.DEFAULT_BLOCK_SIZE
+        append_offset = contents.entry.size - self.order.appended_bytes
+        for read_range, start, end in (
+                (contents.read_range, 0, append_offset if "a" in self.mode else 0),
+                (read_object_range, self._copied_bytes, self._object.tell()),
+                (contents.read_range, append_offset, contents.entry.size)):
+            for offset in range(start, end, block_bytes):
+                yield read_range(offset, min(offset + block_bytes, end))
+
+    def _store_sibling(self, path: str, locations: list[Location]) -> str:
+        """Returns a description of where the bytes are."""
+        sibling_path = f"{path}.unclosed-{secrets.token_hex(4)}"
+        try:
+            self._create_entry(sibling_path, locations)
+        except OSError as error:
+            return f"kept only in the objects {locations} ({error})"
+        return f"stored as {sibling_path!r}"
 
 
 class TextWriter(io.TextIOWrapper):
@@ -458,10 +514,12 @@ class TextWriter(io.TextIOWrapper):
         self._writer.__enter__()
         return self
 
-    def __exit__(self, exception_type: object, *details: object) -> None:
-        if exception_type is None and not self.closed:
+    def __exit__(self, exception_type: object, error: object = None, *details: object) -> None:
+        if is_early_exit(error) and self._has_last_write_failed:
+            self._writer.has_last_write_failed = True
+        elif (exception_type is None or is_early_exit(error)) and not self.closed:
             self.flush()
-        self._writer.__exit__(exception_type)
+        self._writer.__exit__(exception_type, error)
 
     def __del__(self) -> None:
         """Unlike the base class's finalizer, leaves the FileWriter to its own."""

@@ -29,6 +29,7 @@ from ridgeway._errors import is_refusal
 from ridgeway._transaction import Transaction
 from ridgeway._traversal import Traversal
 from ridgeway._wrappers import adapt_wrapper_transactions, create_uncommitted_append_error
+from ridgeway._write_order import record_move
 from ridgeway._writers import FileWriter, adapt_codecs, adapt_open_file, open_writer
 from ridgeway.object_store import FsspecObjectStore, ObjectStore
 
@@ -481,8 +482,10 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         with contextlib.suppress(OSError):  # The call belongs to none of several transactions.
             if not truncate and self._transaction.has_pending_file(self._strip_protocol(path)):
                 return  # The commit sets the time.
-        if truncate or not self.exists(path):
-            self.pipe_file(path, b"", mode="overwrite" if truncate else "create")
+        if truncate:
+            self.pipe_file(path, b"")
+        elif not self.exists(path):
+            self.open(path, "ab").close()  # An overwrite would supersede an open writer.
         else:
             self.client.update(self._strip_protocol(path))
 
@@ -501,6 +504,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
     def rm_file(self, path: str) -> None:
         self._check_writable(path)
         self.client.delete(self._strip_protocol(path))
+        record_move(self, self._strip_protocol(path), None)
 
     def _is_pattern(self, path: Any) -> bool:
         """For rm and mv, a pattern has "*" or "?", and is not the path of an existing entry."""
@@ -546,8 +550,10 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             if not isinstance(result, IsADirectoryError):
                 if isinstance(result, OSError):
                     raise result
+                record_move(self, name, None)
             elif recursive and not is_limited:
                 self.client.remove_tree(name)
+                record_move(self, name, None)
             elif not is_limited or not list(self.client.list(name, limit=1)):
                 self.client.rmdir(name)
 
@@ -587,6 +593,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
                 self.client.lookup(source)  # Raises if it is the source that is missing.
                 self.makedirs(posixpath.dirname(destination), exist_ok=True)
                 self.client.rename(source, destination, replace=True)
+            record_move(self, source, destination)
 
 
 fsspec.register_implementation("ridgeway", RidgewayFileSystem, clobber=True)

@@ -5,6 +5,7 @@ import gc
 import gzip
 import io
 import sys
+import tarfile
 import zipfile
 from unittest import mock
 
@@ -61,13 +62,13 @@ def test_late_finalizer_does_not_undo_a_retry(file_system, path):
 def test_append_to_a_changed_file_is_stored_beside_it(file_system, path):
     file = file_system.open(path, "ab")
     file.write(b"er")
-    file_system.touch(path, truncate=False)
+    file_system.client.update(path, size=2)
     with mock.patch.object(sys, "unraisablehook"):
         del file
-    assert sorted(file_system.cat(f"{path}*").values()) == [b"old", b"older"]
+    assert sorted(file_system.cat(f"{path}*").values()) == [b"ol", b"older"]
 
 
-def test_concurrent_replacement_is_recoverable_too(file_system, path):
+def test_concurrent_replacement_stays(file_system, path):
     remove_tree = file_system.client.remove_tree
 
     def remove_and_replace(directory):
@@ -75,10 +76,11 @@ def test_concurrent_replacement_is_recoverable_too(file_system, path):
         if file_system.cat(path) == b"old":
             file_system.pipe(path, b"concurrent")
 
-    with mock.patch.object(file_system.client, "remove_tree", remove_and_replace):
+    with (mock.patch.object(file_system.client, "remove_tree", remove_and_replace),
+          mock.patch.object(sys, "unraisablehook")):
         file_system.open(path, "wb").write(b"new")
-    assert file_system.cat(path) == b"new"
-    assert sorted(restore_replaced_files(file_system, path)) == [b"concurrent", b"old"]
+    assert file_system.cat(path) == b"concurrent"
+    assert list(file_system.cat(f"{path}.unclosed-*").values()) == [b"new"]
 
 
 def test_both_files_stay_if_the_former_one_cannot_be_copied(file_system, path):
@@ -106,6 +108,14 @@ def test_failure_stores_nothing(file_system, path, tmp_path, write_file):
         write_file(file_system, path)
     gc.collect()
     assert (file_system.cat(path), count_objects(tmp_path)) == (b"old", 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed TarFile makes no call")
+def test_failed_tarfile_block_stores_nothing(file_system, path):
+    with contextlib.suppress(KeyError):
+        fail_in_block(tarfile.open(fileobj=file_system.open(path, "wb"), mode="w"))
+    gc.collect()
+    assert file_system.cat(path) == b"old"
 
 
 def test_write_that_tests_for_text_mode_is_no_failure(file_system, path):

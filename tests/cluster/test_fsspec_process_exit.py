@@ -1,0 +1,119 @@
+"""Each way in which a successful process ends stores its unclosed writers."""
+
+import gzip
+import re
+
+import pytest
+
+import ridgeway
+from test_fsspec_writer_owners import run_program
+from test_fsspec_writers import file_system, path, restore_replaced_files
+
+__all__ = ["file_system", "path"]  # Fixtures.
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*was not closed")
+
+
+@pytest.mark.parametrize("start_method", ["fork", "forkserver", "spawn"])
+def test_worker_stores_its_own_writer(file_system, path, start_method):
+    run_program(file_system, path, f"""
+import multiprocessing
+multiprocessing.get_context({start_method!r}).Process(target=exec, args=(
+    "import sys; sys.stdout = file_system.open(path, 'w'); print('new')",
+    dict(file_system=file_system, path=path))).start()
+""")
+    assert file_system.cat(path) == b"new\n"
+
+
+def test_worker_waits_for_its_threads_and_finalizes_no_inherited_object(file_system, path):
+    errors = run_program(file_system, path, """
+import multiprocessing, time
+class Dataset:
+    def write_file(self):
+        self.file = file_system.open(path, "w")
+        threading.Timer(0.2, self.file.write, ["new"]).start()
+    def __del__(self):
+        print("finalized", file=sys.stderr)
+dataset = Dataset()
+inherited_file = file_system.open(path + ".inherited", "wb")
+inherited_file.write(b"parent")
+worker = multiprocessing.get_context("fork").Process(target=dataset.write_file)
+worker.start()
+worker.join()
+inherited_file.discard()
+del dataset
+""")
+    assert (file_system.cat(f"{path}*"), errors.count("finalized")) == ({path: b"new"}, 1)
+
+
+def test_store_can_use_the_default_executor_at_the_exit(file_system, path):
+    errors = run_program(file_system, path, """
+import asyncio, fsspec.asyn, functools
+store = file_system.object_store
+store.create_object = functools.partial(fsspec.asyn.sync, fsspec.asyn.get_loop(),
+                                        asyncio.to_thread, store.create_object)
+file = file_system.open(path, "w")
+file.write("new")
+""")
+    assert file_system.cat(path) == b"new", errors
+
+
+def test_standard_error_can_be_a_writer(file_system, path):
+    run_program(file_system, path, """
+sys.stderr = file_system.open(path, "w")
+sys.stderr.write("log")
+file = file_system.open(path + "2", "w")
+file.write("new")
+""")
+    assert file_system.cat(f"{path}*") == {path: b"log", f"{path}2": b"new"}
+
+
+@pytest.mark.parametrize("error, is_stored", [
+    (SystemExit(), True), (SystemExit(0), True), (GeneratorExit(), True), (SystemExit(1), False)])
+@pytest.mark.parametrize("block", [
+    "file_system.open(path, 'w', compression='gzip')",
+    "fsspec.core.OpenFile(file_system, path, 'w', compression='gzip')",
+    "io.TextIOWrapper(file_system.open(path, 'wb', compression='gzip'))",
+    "file_system.open(path, 'wb', compression='gzip') as raw, io.TextIOWrapper(raw)",
+    "file_system.open(path, 'wb') as raw, gzip.open(raw, 'wt')"])
+def test_early_exit_of_a_block_is_no_failure(file_system, path, block, error, is_stored):
+    with pytest.raises(type(error)):
+        exec(f"import fsspec, gzip, io\nwith {block} as file: file.write('new'); raise error",
+             {"file_system": file_system, "path": path, "error": error})
+    if is_stored:
+        assert gzip.decompress(file_system.cat(path)) == b"new"
+        assert restore_replaced_files(file_system, path) == [b"old"]
+    else:
+        assert file_system.cat(path) == b"old"
+
+
+def overwrite_under_full_quota(file_system, directory, path):
+    file_system.client.set_quota(directory, entries=1)
+    return run_program(file_system, path, "file_system.open(path, 'w').write('new')")
+
+
+def test_error_names_the_object_that_a_quota_leaves_without_a_file(file_system, directory, path):
+    errors = overwrite_under_full_quota(file_system, directory, path)
+    match = re.search(r"kept only in the objects \D*(\d+)\D+(\d+)", errors)
+    assert match, errors
+    location = ridgeway.Location(*map(int, match.groups()))
+    assert file_system.object_store.read_range(location, 0, 3) == b"new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trash copy needs new entries")
+def test_unclosed_overwrite_needs_no_free_quota(file_system, directory, path):
+    overwrite_under_full_quota(file_system, directory, path)
+    assert file_system.cat(path) == b"new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="flush does not store a file")
+def test_terminated_worker_keeps_its_flushed_bytes(file_system, path):
+    run_program(file_system, path, """
+import multiprocessing, signal
+def write_file():
+    file = file_system.open(path, "w")
+    print("new", file=file, flush=True)
+    signal.raise_signal(signal.SIGTERM)
+multiprocessing.get_context("fork").Process(target=write_file).start()
+""")
+    assert file_system.cat(path) == b"new\n"
