@@ -141,7 +141,6 @@ void MapEditor::ExtendLineage() {
   pb::MapTerm term;
   term.set_term(group_.GetTerm());
   term.set_first_version(proposed_version_);
-  term.set_wall_time_ms(loop_.GetWallTimeNs() / 1'000'000);
   pb::MapChange& change = AddChange();
   AppendToLineage(term, *change.mutable_settings() = map_.settings());
   map_.ApplyChange(change);

@@ -22,28 +22,18 @@ bool ContradictsTerms(const MapTerms& terms, uint64_t last_version, uint64_t ver
       raft::GetIncarnation(term) != raft::GetIncarnation(terms[0].term())) {
     return false;
   }
-  if (version < terms[0].first_version()) return term >= terms[0].term();
+  if (version < terms[0].first_version()) {
+    // Unless the lineage was trimmed, no earlier version of its history has a term.
+    return terms.size() < kMaxLineageTermCount || term >= terms[0].term();
+  }
   return version > last_version ? term < FindTerm(terms, version)
                                 : term != FindTerm(terms, version);
 }
 
-// Returns the first term of `lineage` that `other` contradicts, or null.
-const pb::MapTerm* FindBranch(const pb::MapLineage& lineage, const pb::MapLineage& other) {
-  for (const pb::MapTerm& term : lineage.terms()) {
-    if (ContradictsTerms(other.terms(), other.version(), term.first_version(), term.term()))
-      return &term;
-  }
-  return nullptr;
-}
-
-bool IsBranchOfFork(const pb::MapTerm* branch, const pb::MapTerm* other) {
-  if (branch == nullptr || other == nullptr) return branch != nullptr;
-  if (branch->first_version() != other->first_version()) {
-    return branch->first_version() < other->first_version();
-  }
-  // A skip can be random, so a higher term need not be the later one.
-  return std::pair(branch->wall_time_ms(), branch->term()) >
-         std::pair(other->wall_time_ms(), other->term());
+bool HasContradictedTerm(const pb::MapLineage& lineage, const pb::MapLineage& other) {
+  return std::ranges::any_of(lineage.terms(), [&other](const pb::MapTerm& term) {
+    return ContradictsTerms(other.terms(), other.version(), term.first_version(), term.term());
+  });
 }
 
 }  // namespace
@@ -78,11 +68,8 @@ bool MayDescendFrom(const ClusterMap& later_map, const ClusterMap& map) {
   return !ContradictsLineage(later_map, map.version(), term);
 }
 
-LineageRelation CompareLineages(const pb::MapLineage& left, const pb::MapLineage& right) {
-  const pb::MapTerm* left_branch = FindBranch(left, right);
-  const pb::MapTerm* right_branch = FindBranch(right, left);
-  if (IsBranchOfFork(left_branch, right_branch)) return LineageRelation::kLeftIsFork;
-  return right_branch == nullptr ? LineageRelation::kSameHistory : LineageRelation::kRightIsFork;
+bool AreLineagesInConflict(const pb::MapLineage& left, const pb::MapLineage& right) {
+  return HasContradictedTerm(left, right) || HasContradictedTerm(right, left);
 }
 
 }  // namespace ridgeway

@@ -25,10 +25,8 @@ bool ContradictsLineage(const ClusterMap& map, uint64_t version, uint64_t term);
 // False if `later_map`, whose version is higher, is from another history than `map`.
 bool MayDescendFrom(const ClusterMap& later_map, const ClusterMap& map);
 
-enum class LineageRelation : uint8_t { kSameHistory, kLeftIsFork, kRightIsFork };
-
-// A fork starts a term directly after the version of its disks, and the other history only at its
-// next election. So the fork is the one that has branched at the lower version, or else later.
-LineageRelation CompareLineages(const pb::MapLineage& left, const pb::MapLineage& right);
+// True if the lineages are from different histories. They cannot show which one was rolled back:
+// either can have the lower version at the branch, the higher term, or the later clock.
+bool AreLineagesInConflict(const pb::MapLineage& left, const pb::MapLineage& right);
 
 }  // namespace ridgeway

@@ -19,7 +19,6 @@ constexpr Duration kJoinTimeout = 1s;
 constexpr size_t kMaxPendingCallsForJoin = 4096;
 constexpr Duration kEventsTimeout = 500ms;
 constexpr Duration kReportsTimeout = 3s;
-constexpr Duration kForkExitDelay = 200ms;
 constexpr Duration kHandoverTimeout = 500ms;
 
 // After the handover, the node keeps redirecting for this long, so that clients learn the new
@@ -55,8 +54,12 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
           runtime.loop, clock_, identity_.cluster().hash_seed(), options.relay_fan_out,
           [this](GroupId group) { return replicas_.FindLeader(group); },
           [this](const pb::NodeRecord& node) {
-            return reporter_.IsControllerReachable() ? node.address()
-                                                     : messenger_.GetCurrentAddress(node);
+            std::string address = reporter_.IsControllerReachable()
+                                      ? node.address()
+                                      : messenger_.GetCurrentAddress(node);
+            const Result<Address> parsed = Address::Parse(address);
+            if (parsed.ok() && fork_detector_.IsConflictingPeer(*parsed)) address.clear();
+            return address;
           }),
       writer_(runtime, copy_.map(), identity_),
       relay_(runtime.loop, messenger_, copy_, seeds, fork_detector_,
@@ -198,6 +201,12 @@ void ClusterMember::HandleClientFrame(GroupId destination, const ClientOrigin& o
 
 void ClusterMember::OnMessage(PeerChannel channel, NodeId sender, const Address& sender_address,
                               std::string_view body) {
+  // Calls and reports must stay within one history. Raft compares the logs of each group itself.
+  const bool is_from_other_history = fork_detector_.IsConflictingPeer(sender_address);
+  if (is_from_other_history && channel != PeerChannel::kRaft && channel != PeerChannel::kLineage &&
+      channel != PeerChannel::kNode) {
+    return;
+  }
   switch (channel) {
     case PeerChannel::kRaft:
       return replicas_.host().HandleMessage(sender, body);
@@ -218,10 +227,28 @@ void ClusterMember::OnMessage(PeerChannel channel, NodeId sender, const Address&
     case PeerChannel::kNode: {
       pb::NodeMessage message;
       if (!message.ParseFromArray(body.data(), body.size())) return;
-      if (sender != kNoNode) return HandleNodeMessage(sender, message);
-      if (message.has_join_request()) RelayJoinRequest(sender_address, message.join_request());
+      if (sender == kNoNode) {
+        if (message.has_join_request()) RelayJoinRequest(sender_address, message.join_request());
+      } else if (!HandleIdentityMessage(sender, message) && !is_from_other_history) {
+        HandleNodeMessage(sender, message);
+      }
     }
   }
+}
+
+bool ClusterMember::HandleIdentityMessage(NodeId sender, const pb::NodeMessage& message) {
+  if (message.has_revocation_notice()) {
+    ExitAsRevoked();
+  } else if (message.has_address_conflict()) {
+    duplicate_detector_.HandleConflict(sender, message.address_conflict());
+  } else if (message.has_duplicate_probe()) {
+    duplicate_detector_.HandleProbe(sender, message.duplicate_probe());
+  } else if (message.has_duplicate_probe_reply()) {
+    duplicate_detector_.HandleProbeReply(sender, message);
+  } else {
+    return false;
+  }
+  return true;
 }
 
 void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& message) {
@@ -254,14 +281,6 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
     clock_.HandleQuery(sender, message.clock_query());
   } else if (message.has_clock_answer()) {
     clock_.HandleAnswer(sender, message.clock_answer());
-  } else if (message.has_revocation_notice()) {
-    ExitAsRevoked();
-  } else if (message.has_address_conflict()) {
-    duplicate_detector_.HandleConflict(sender, message.address_conflict());
-  } else if (message.has_duplicate_probe()) {
-    duplicate_detector_.HandleProbe(sender, message.duplicate_probe());
-  } else if (message.has_duplicate_probe_reply()) {
-    duplicate_detector_.HandleProbeReply(sender, message);
   } else if (message.has_digest_query()) {
     scrubber_->comparer().HandleQuery(sender, message.digest_query());
   } else if (message.has_digest_answer()) {
@@ -377,16 +396,6 @@ void ClusterMember::ExitAsRevoked() {
              fmt::format("'admin recover-shard' has revoked node {}; at its next start, it renames "
                          "its files and joins under a new id",
                          id())));
-}
-
-// The mark keeps a supervisor from restarting the fork. The delay lets the last lineages leave.
-void ClusterMember::ExitAsFork() {
-  pb::NodeIdentity identity = identity_;
-  identity.set_is_forked(true);
-  if (const Status status = SaveIdentity(runtime_.file_system, identity); !status.ok()) {
-    spdlog::error("event=fork_not_stored error=[{}]", status.ToString());
-  }
-  stop_timer_.Start(kForkExitDelay, [this] { options_.on_fatal_error(MakeForkError(id())); });
 }
 
 void ClusterMember::OnMapChanged(const pb::MapDelta& change, bool is_snapshot) {

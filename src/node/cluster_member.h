@@ -65,6 +65,8 @@ class ClusterMember final : private PeerMessenger::Handler {
   void OnJoinTokenMismatch(const Address& sender_address) override {
     fork_detector_.QueryPeer(sender_address);
   }
+  // Returns false if `message` is not about a revoked or duplicate node id.
+  bool HandleIdentityMessage(NodeId sender, const pb::NodeMessage& message);
   void HandleNodeMessage(NodeId sender, const pb::NodeMessage& message);
   void HandleRelayedMessage(const pb::RelayedMessage& message);
   void RequestLeaderTransfer(GroupId group, NodeId leader, NodeId target, bool is_direct);
@@ -76,7 +78,6 @@ class ClusterMember final : private PeerMessenger::Handler {
   void AdoptJoinTokens(const pb::MapDelta& change);
   void AdoptRecords(const pb::MapDelta& change);
   void ExitAsRevoked();
-  void ExitAsFork();
   void OnMapChanged(const pb::MapDelta& change, bool is_snapshot);
   void OnGroupChanged(GroupId group);
   std::vector<NodeId> GetReplicaPeers() const;
@@ -99,8 +100,7 @@ class ClusterMember final : private PeerMessenger::Handler {
       copy_.map(),
       {.is_controller_leader =
            [this] { return replicas_.FindLeaderHandler(kControllerGroup) != nullptr; },
-       .record_event = [this](pb::Event event) { admin_events_.RecordEvent(std::move(event)); },
-       .stop_node = [this] { ExitAsFork(); }}};
+       .record_event = [this](pb::Event event) { admin_events_.RecordEvent(std::move(event)); }}};
   MapRelay relay_;
   RouteAnnouncer announcer_{runtime_.loop, messenger_, copy_};
   RelayRouter router_;

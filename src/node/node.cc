@@ -77,7 +77,6 @@ Status Node::RestartMember(const ClusterMap& stored_map) {
         ErrorCode::kCorruption,
         fmt::format("the data directory is that of the revoked node {}", identity.node()));
   }
-  if (identity.is_forked()) return MakeForkError(identity.node());
   return StartMember(std::move(identity), stored_map);
 }
 

@@ -165,16 +165,6 @@ Status SaveClusterMap(FileSystem& file_system, const pb::MapDelta& snapshot) {
   return overwritten.code() == ErrorCode::kNotFound ? status : overwritten;
 }
 
-Status MakeForkError(NodeId node) {
-  return MakeArgumentError(
-      "node {} belongs to a fork, which continued from rolled-back disks and conflicts with the "
-      "running cluster. "
-      "Its data directory may have the only copy of acknowledged writes. Move it aside to join "
-      "under a new id, "
-      "or run `ridgewayd --config FILE --accept-copy` to start the fork again",
-      node);
-}
-
 Status QuarantineNodeFiles(FileSystem& file_system) {
   const Result<pb::NodeIdentity> identity = LoadIdentity(file_system);
   const bool is_revoked = identity.ok() && identity->is_revoked();

@@ -36,9 +36,6 @@ std::string EncodeLogOwner(const pb::NodeIdentity& identity);
 // is no log either, and with not_found if the log has no copy.
 Result<pb::NodeIdentity> LoadOrRestoreIdentity(FileSystem& file_system);
 
-// The permanent failure of `node` after ForkDetector has stopped it.
-Status MakeForkError(NodeId node);
-
 // Prefixes the names of the identity, the log, the snapshots and the map with "discarded-N-", so
 // that the node starts empty and an operator can still examine them. N is chosen so that no file is
 // replaced. The identity goes first, so a crash never leaves it without its log, unless it

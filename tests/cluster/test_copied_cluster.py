@@ -1,5 +1,6 @@
 """Clusters in which a majority of the data directories are file copies."""
 
+import re
 import shutil
 
 import pytest
@@ -12,6 +13,14 @@ from node_processes import run_nodes
 def replace_data_with_copy(cluster, node_number):
     data_directory = cluster.get_node_directory(node_number) / "data"
     shutil.copytree(data_directory.rename(data_directory.with_name("original")), data_directory)
+
+
+def write_config_with_seed(cluster, node_number):
+    """Returns the arguments that make the node a command's only seed."""
+    path = cluster.config_path.with_name(f"seed-{node_number}.toml")
+    seeds = f'seeds = ["127.0.0.1:{cluster.get_node_port(node_number)}"]'
+    path.write_text(re.sub(r"(?m)^seeds = .*$", seeds, cluster.config_path.read_text()))
+    return ["--config", path]
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
@@ -50,7 +59,7 @@ def test_accept_copy_needs_a_stopped_node_with_data(create_cluster):
     assert "has no node's files" in result.stderr
 
 
-def test_fork_of_an_accepted_old_copy_stops_and_keeps_its_writes(create_cluster, tmp_path):
+def test_fork_of_an_accepted_old_copy_is_reported_and_isolated(create_cluster, tmp_path):
     cluster = create_cluster(1)
     cluster.stop()
     data_directory = cluster.get_node_directory(1) / "data"
@@ -67,14 +76,14 @@ def test_fork_of_an_accepted_old_copy_stops_and_keeps_its_writes(create_cluster,
     with run_nodes(cluster, 1) as (fork,):
         cluster.run("create", "/forked", "--timeout", 60)
         with run_nodes(cluster, 2, 3):
-            assert fork.wait(timeout=60) == 2
-            result = cluster.run(*config_arguments, program="ridgewayd", expected_status=2)
-            assert "belongs to a fork" in result.stderr and "event=started" not in result.stderr
-            cluster.run("lookup", "/current", "--timeout", 60)
-            assert "cluster maps conflict" in str(cluster.get_status()["warnings"])
-            wait_until(lambda: "fork_detected" in cluster.run("admin", "events").stdout,
-                       "the event")
-
-    cluster.run(*config_arguments, "--accept-copy", program="ridgewayd")
-    with run_nodes(cluster, 1):
-        cluster.run("lookup", "/forked", "--timeout", 60)
+            seed_arguments = {number: write_config_with_seed(cluster, number)
+                              for number in (1, 2, 3)}
+            for number, arguments in seed_arguments.items():
+                wait_until(lambda: "cluster maps conflict" in cluster.run(
+                    "status", "--json", *arguments, expected_status=None).stdout,
+                    f"the warning through node {number}")
+            wait_until(lambda: "fork_detected" in cluster.run(
+                "admin", "events", *seed_arguments[2], expected_status=None).stdout, "the event")
+            cluster.run("lookup", "/forked", *seed_arguments[1])
+            cluster.run("lookup", "/current", *seed_arguments[2], "--timeout", 60)
+            assert fork.poll() is None

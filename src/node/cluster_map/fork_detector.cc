@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/coverage.h"
-
 namespace ridgeway {
 namespace {
 
@@ -27,21 +25,14 @@ void ForkDetector::HandleMessage(std::string_view body) {
   const Result<Address> address = Address::Parse(message.address());
   if (!address.ok()) return;
   if (!message.is_reply()) SendLineage(*address, /*is_reply=*/true);
-  const LineageRelation relation = CompareLineages(GetLocalLineage(), message.lineage());
-  if (relation == LineageRelation::kSameHistory) {
+  if (!AreLineagesInConflict(GetLocalLineage(), message.lineage())) {
     conflicts_.erase(*address);
     return;
   }
-  const bool is_new = RecordConflict(*address);
-  const bool is_fork = relation == LineageRelation::kLeftIsFork;
-  if (!message.leads_controller()) {
-    const Result<Address> leader_address = Address::Parse(message.controller_address());
-    if (leader_address.ok() && (is_new || is_fork)) QueryPeer(*leader_address);
-  } else if (is_fork && !std::exchange(is_stopping_, true)) {
-    RIDGEWAY_COVER("map.fork_stopped");
-    ForwardToMembers(std::move(message));
-    callbacks_.stop_node();
-  }
+  if (!RecordConflict(*address)) return;
+  const Result<Address> leader_address = Address::Parse(message.controller_address());
+  if (leader_address.ok()) QueryPeer(*leader_address);
+  if (callbacks_.is_controller_leader()) ForwardToMembers(message);
 }
 
 bool ForkDetector::CheckCommittedMap(const ClusterMap& committed_map) {
@@ -81,7 +72,6 @@ void ForkDetector::SendLineage(const Address& address, bool is_reply) {
   const NodeId leader = controller == nullptr ? kNoNode : controller->observed().leader();
   if (const pb::NodeRecord* record = map_.FindNode(leader))
     message.set_controller_address(record->address());
-  message.set_leads_controller(callbacks_.is_controller_leader());
   message.set_is_reply(is_reply);
   messenger_.SendLineage(address, message);
 }
@@ -94,16 +84,13 @@ bool ForkDetector::RecordConflict(const Address& address) {
   ScheduleRound();
   spdlog::error(
       "event=map_conflict address={} message=[the cluster has two histories after the rollback of "
-      "disks]",
+      "disks; see `ridgeway status`]",
       address.ToString());
   return true;
 }
 
-// The other history may not know the nodes that have joined the fork. Each asks its leader itself.
-void ForkDetector::ForwardToMembers(pb::LineageMessage message) {
-  message.set_controller_address(message.address());
-  message.set_leads_controller(false);
-  message.set_is_reply(true);
+// Each member must isolate the peer, and the peer may not know the members.
+void ForkDetector::ForwardToMembers(const pb::LineageMessage& message) {
   size_t count = 0;
   for (const auto& [id, node] : map_.nodes()) {
     const Result<Address> address = Address::Parse(node.address());

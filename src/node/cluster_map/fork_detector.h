@@ -11,15 +11,13 @@
 namespace ridgeway {
 
 // Exchanges lineages with the peers whose cluster map may be from another history, and remembers
-// those whose map is. See controller/map_lineage.h.
+// those whose map is. Only the operator knows which history was rolled back, so neither stops.
+// See controller/map_lineage.h.
 class ForkDetector {
  public:
   struct Callbacks {
     std::function<bool()> is_controller_leader;
     std::function<void(pb::Event)> record_event;
-    // The local map is the fork's, and the other history's controller has a leader. A lone witness
-    // must not stop the only nodes that can serve. Called once.
-    std::function<void()> stop_node;
   };
 
   ForkDetector(EventLoop& loop, PeerMessenger& messenger, const ClusterMap& map,
@@ -37,6 +35,10 @@ class ForkDetector {
   // A conflict lasts until a node at its address agrees, or for an hour after its last message.
   std::vector<std::string> ListConflictingAddresses() const;
 
+  bool IsConflictingPeer(const Address& address) const {
+    return conflicts_.contains(address) && address != messenger_.local_address();
+  }
+
  private:
   struct Conflict {
     TimePoint expiry;
@@ -46,7 +48,7 @@ class ForkDetector {
   pb::MapLineage GetLocalLineage() const;
   void SendLineage(const Address& address, bool is_reply);
   bool RecordConflict(const Address& address);  // Returns true for a new one.
-  void ForwardToMembers(pb::LineageMessage message);
+  void ForwardToMembers(const pb::LineageMessage& message);
   void ScheduleRound();
   void StartRound();
 
@@ -57,7 +59,6 @@ class ForkDetector {
   std::optional<pb::MapLineage> committed_lineage_;  // While CheckCommittedMap fails.
   std::map<Address, Conflict> conflicts_;
   std::set<Address> queried_addresses_;  // In this round.
-  bool is_stopping_ = false;
   Timer round_timer_{loop_};
 };
 

@@ -88,9 +88,11 @@ void MapCopy::AddLocation(ShardId shard, pb::RouteUpdate& update) const {
   for (const NodeId id : GetReplicaNodes(*record)) {
     const pb::NodeRecord* node = map_.FindNode(id);
     if (node == nullptr || (!IsClusterMember(*node) && id != location.leader())) continue;
+    std::string address = find_address_(*node);
+    if (address.empty()) continue;
     pb::ReplicaLocation& replica = *location.add_replicas();
     replica.set_node(id);
-    replica.set_address(find_address_(*node));
+    replica.set_address(std::move(address));
   }
 }
 

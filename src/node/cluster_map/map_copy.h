@@ -18,7 +18,8 @@ class MapCopy final : public ClusterView {
   // Returns the leader that a local replica of the group knows, or nothing if there is no replica.
   using LeaderFinder = std::function<std::optional<NodeId>(GroupId)>;
 
-  // Returns the address to give to clients, which may be newer than the record's.
+  // Returns the address to give to clients, which may be newer than the record's, or an empty
+  // string if they must not use the node.
   using AddressFinder = std::function<std::string(const pb::NodeRecord&)>;
 
   MapCopy(EventLoop& loop, const ClusterTime& time, uint64_t hash_seed, size_t relay_fan_out,

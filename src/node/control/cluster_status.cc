@@ -316,14 +316,15 @@ class StatusBuilder {
       addresses.insert(report->conflicting_map_addresses().begin(),
                        report->conflicting_map_addresses().end());
     }
-    constexpr std::string_view kAdvice =
-        "they may have the only copy of acknowledged writes, so keep their data directories";
     AddListWarning(
-        fmt::format("nodes whose logs conflict with those of serving replicas after a rollback; {}",
-                    kAdvice),
+        "nodes whose logs conflict with those of serving replicas after a rollback; they may have "
+        "the only copy of acknowledged writes, so keep their data directories",
         {conflicting_nodes_.begin(), conflicting_nodes_.end()});
     AddListWarning<std::string>(
-        fmt::format("nodes whose cluster maps conflict after a rollback; {}", kAdvice),
+        "two histories may be serving after a rollback. Stop the side that was restored, which "
+        "lacks the files written between its snapshot and the rollback, and keep its data "
+        "directories (see \"A fork\" in operations.md). Nodes whose cluster maps conflict with "
+        "this side's",
         {addresses.begin(), addresses.end()});
   }
 

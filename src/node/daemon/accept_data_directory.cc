@@ -29,9 +29,7 @@ Status AcceptDataDirectory(const NodeConfig& config) {
       }));
   loop->StartTimer(kSyncTimeout, [&] { loop->Stop(); });
   loop->Run();
-  if (!result.ok() || !identity.is_forked()) return result;
-  identity.clear_is_forked();
-  return SaveIdentity(*file_system, identity);
+  return result;
 }
 
 }  // namespace ridgeway

@@ -21,8 +21,7 @@ Status RunDaemon(const NodeConfig& config);
 Status BootstrapDataDirectory(const NodeConfig& config, uint32_t replica_count,
                               uint32_t initial_node_count);
 
-// See raft::CopyAcceptor. Also undoes the stop by ForkDetector. Fails if a node runs with the
-// configured data directory.
+// See raft::CopyAcceptor. Fails if a node runs with the configured data directory.
 Status AcceptDataDirectory(const NodeConfig& config);
 
 }  // namespace ridgeway

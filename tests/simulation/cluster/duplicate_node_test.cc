@@ -241,10 +241,9 @@ TEST_P(DuplicateNodeTest, ForkOfABlockLevelCloneIsReportedAfterThePartition) {
   ASSERT_EQ(CountMajorities({0, copy_}, {1, original_}), 2);
   simulator_.GetNetwork().Heal();
   simulator_.RunFor(10s);
-  EXPECT_FALSE(GetMachine(original_).IsRunning() && GetMachine(copy_).IsRunning());
+  EXPECT_NE(GetMachine(original_).IsRunning(), GetMachine(copy_).IsRunning());
+  for (const size_t index : {0, 1}) EXPECT_TRUE(GetMachine(index).IsRunning()) << index;
   EXPECT_THAT(GetStatus().warnings(), testing::Contains(HasSubstr("conflict")));
-  max_exit_count_ = 3;
-  exit_reason_ = "data directory";
 }
 
 TEST_P(DuplicateNodeTest, CopyOfTheOnlyVoterDoesNotServe) {

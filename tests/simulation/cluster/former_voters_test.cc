@@ -9,19 +9,33 @@ class FormerVotersTest : public ClusterFixture {
  protected:
   // Backs up a cluster of one host, adds `added_host_count` hosts, and stops the first host.
   void GrowCluster(uint32_t initial_node_count, size_t added_host_count) {
-    StartCluster({.node_count = initial_node_count,
-                  .configure_node = [initial_node_count](size_t index, NodeOptions& options) {
-                    options.failure_domain = std::to_string(index < initial_node_count ? 0 : index);
+    StartFirstHost(initial_node_count);
+    BackUpDisks();
+    ReplaceFirstHost(added_host_count);
+  }
+
+  void StartFirstHost(uint32_t node_count) {
+    StartCluster({.node_count = node_count,
+                  .configure_node = [this, node_count](size_t index, NodeOptions& options) {
+                    options.failure_domain = std::to_string(index < node_count ? 0 : index);
+                    if (!supports_lineage_)
+                      options.feature_versions.newest = kLineageFeatureVersion - 1;
                   }});
     simulator_.RunFor(2s);
-    for (size_t index = 0; index < initial_node_count; ++index) {
+  }
+
+  void BackUpDisks() {
+    for (size_t index = 0; index < cluster_->GetNodeCount(); ++index) {
       backups_.push_back(cluster_->GetMachine(index).GetDisk().CopyImage());
     }
+  }
+
+  void ReplaceFirstHost(size_t added_host_count) {
     for (size_t count = 0; count < added_host_count; ++count) cluster_->AddNode();
     simulator_.RunFor(2s);
     ASSERT_TRUE(cluster_->WaitUntilSettled());
     FillAllShards("/data");
-    for (size_t index = 0; index < initial_node_count; ++index) {
+    for (size_t index = 0; index < backups_.size(); ++index) {
       cluster_->GetMachine(index).LosePower();
     }
   }
@@ -38,6 +52,7 @@ class FormerVotersTest : public ClusterFixture {
   bool WaitForFormerMembership() {
     const auto has_former_leader = [this] {
       for (size_t index = 0; index < backups_.size(); ++index) {
+        if (!cluster_->GetMachine(index).IsRunning()) continue;
         const raft::Group* group =
             cluster_->FindMember(index)->replicas().host().FindGroup(kFirstShard);
         if (group != nullptr && group->IsLeader() &&
@@ -66,6 +81,7 @@ class FormerVotersTest : public ClusterFixture {
     heal_timer_->Start(delay, [this] { simulator_.GetNetwork().Heal(); });
   }
 
+  bool supports_lineage_ = true;  // Applies to each later start of a node.
   std::vector<DiskImage> backups_;
   std::optional<Timer> heal_timer_;
 };
@@ -105,11 +121,16 @@ class ForkedClusterTest : public FormerVotersTest {
  protected:
   void CreateFork(uint32_t initial_node_count, size_t added_host_count) {
     GrowCluster(initial_node_count, added_host_count);
+    RollBackFirstHost();
+  }
+
+  void RollBackFirstHost(std::optional<size_t> absent_index = std::nullopt) {
     simulator_.RunFor(30s);
     const std::vector<Address> addresses = cluster_->GetAddresses();
-    intact_addresses_ = {addresses.begin() + initial_node_count, addresses.end()};
+    intact_addresses_ = {addresses.begin() + std::ssize(backups_), addresses.end()};
     SeparateHistories();
     StartFromBackups(/*keeps_file_identity=*/true);
+    if (absent_index) cluster_->GetMachine(*absent_index).Kill();
     ASSERT_TRUE(WaitForFormerMembership());
     simulator_.RunFor(2s);
   }
@@ -124,67 +145,149 @@ class ForkedClusterTest : public FormerVotersTest {
     return std::ranges::count(intact_addresses_, address) > 0;
   }
 
-  void ExpectOnlyTheForkToStop() {
-    simulator_.GetNetwork().Heal();
-    simulator_.RunFor(10s);
-    for (size_t index = 0; index < cluster_->GetNodeCount(); ++index) {
-      const Machine& machine = cluster_->GetMachine(index);
-      EXPECT_EQ(machine.IsRunning(), IsIntact(machine.GetAddress())) << "machine " << index;
-    }
-    ExpectReportedForkAndIntactData();
+  bool SetBalancer(size_t index, bool is_enabled) {
+    pb::ControlRequest request;
+    request.mutable_set_balancer()->set_enabled(is_enabled);
+    return cluster_->ControlAt(index, request).ok();
   }
 
-  void ExpectReportedForkAndIntactData() {
+  // Leaves the fork's balancer off.
+  void ChangeMapOfFork() {
+    for (int count = 0; count < 101; ++count) ASSERT_TRUE(SetBalancer(0, count % 2 == 1));
+  }
+
+  void ExpectConflictInStatus(size_t index) {
+    SCOPED_TRACE(testing::Message() << "machine " << index);
     pb::ControlRequest request;
     request.mutable_status();
-    const Result<pb::ControlReply> reply = cluster_->ControlAt(backups_.size(), request);
+    const Result<pb::ControlReply> reply = cluster_->ControlAt(index, request);
     ASSERT_TRUE(reply.ok());
-    EXPECT_THAT(reply->status().warnings(), testing::Contains(testing::HasSubstr("conflict")));
+    EXPECT_THAT(reply->status().warnings(),
+                testing::Contains(testing::HasSubstr("cluster maps conflict")));
+    if (!IsIntact(cluster_->GetMachine(index).GetAddress())) return;
     EXPECT_TRUE(reply->status().balancer_enabled());
+    EXPECT_TRUE(reply->status().serving());
+    EXPECT_GT(reply->status().controller().leader(), backups_.size());
+  }
+
+  // Ends the partition. The fork keeps running, and the client's seeds are the intact nodes.
+  void ExpectReportedAndIsolatedFork() {
+    simulator_.GetNetwork().Heal();
+    simulator_.RunFor(10s);
+    ASSERT_THAT(cluster_->GetFatalErrors(), testing::IsEmpty());
+    for (size_t index = 0; index < cluster_->GetNodeCount(); ++index) {
+      Machine& machine = cluster_->GetMachine(index);
+      if (machine.IsRunning()) ExpectConflictInStatus(index);
+      EXPECT_THAT(*machine.GetDisk().ListFiles(),
+                  testing::Not(testing::Contains(testing::StartsWith("discarded"))));
+    }
+    Process& process = simulator_.AddMachine().Start();
+    client_ = &process.Adopt(CreateAsyncClient(process.GetLoop(), process.CreateClientTransport(),
+                                               {intact_addresses_}, {}));
     ExpectFilledDirectory("/data");
     EXPECT_EQ(Create("/after"), ErrorCode::kOk);
   }
 
-  void TearDown() override {
-    for (const Status& error : cluster_->GetFatalErrors()) {
-      EXPECT_THAT(error.message(), testing::HasSubstr("belongs to a fork"));
+  // The fork's term is the highest, and one of its nodes is still a voter of each group.
+  void ExpectRestartedVotersToServe(uint32_t initial_node_count, Duration restart_interval) {
+    CreateFork(initial_node_count, 2);
+    for (const size_t offset : {0, 1}) cluster_->GetMachine(backups_.size() + offset).Kill();
+    simulator_.GetNetwork().Heal();
+    for (const size_t offset : {0, 1}) {
+      simulator_.RunFor(restart_interval);
+      cluster_->StartNode(backups_.size() + offset);
     }
+    ExpectReportedAndIsolatedFork();
   }
 
   std::vector<Address> intact_addresses_;
 };
 
-TEST_P(ForkedClusterTest, ForkStopsAtTheFirstContactAndStaysStopped) {
+TEST_P(ForkedClusterTest, EachNodeReportsTheFork) {
   CreateFork(3, 3);
-  ExpectOnlyTheForkToStop();
-  SeparateHistories();
-  cluster_->StartNode(0);
-  EXPECT_FALSE(cluster_->GetMachine(0).IsRunning());
-  EXPECT_THAT(*cluster_->GetMachine(0).GetDisk().ListFiles(),
-              testing::Not(testing::Contains(testing::StartsWith("discarded"))));
+  ExpectReportedAndIsolatedFork();
 }
 
-// The fork's term is the highest, and one of its nodes is still a voter of each group.
-TEST_P(ForkedClusterTest, RestartedVotersOutlastTheFork) {
-  CreateFork(1 + GetParam() % 2 * 2, 2);
-  for (const size_t offset : {0, 1}) cluster_->GetMachine(backups_.size() + offset).Kill();
-  simulator_.GetNetwork().Heal();
-  cluster_->StartNode(backups_.size());
+// Both histories start a term at the version of the backup.
+TEST_P(ForkedClusterTest, ForkWithAnEarlierClockStopsNoNode) {
+  StartFirstHost(1);
+  cluster_->GetMachine(0).Kill();
+  BackUpDisks();
+  cluster_->StartNode(0);
+  ReplaceFirstHost(2);
+  cluster_->GetMachine(0).JumpWallClock(-120s);
+  RollBackFirstHost();
+  ExpectReportedAndIsolatedFork();
+}
+
+// The intact history overwrites the change, so its next term starts at the lower version.
+TEST_P(ForkedClusterTest, MapChangeThatOnlyTheForkCommitsStopsNoNode) {
+  StartFirstHost(3);
+  const size_t leader = GetLeaderIndex(kControllerGroup);
+  const std::vector<size_t> followers = {(leader + 1) % 3, (leader + 2) % 3};
+  for (const size_t index : followers) cluster_->GetMachine(index).LosePower();
+  ASSERT_FALSE(SetBalancer(leader, false));
+  cluster_->GetMachine(leader).Kill();
+  BackUpDisks();
+  for (const size_t index : followers) cluster_->StartNode(index);
   simulator_.RunFor(10s);
-  EXPECT_THAT(cluster_->GetFatalErrors(), testing::IsEmpty()) << "a lone witness stops no node";
-  cluster_->StartNode(backups_.size() + 1);
-  ExpectOnlyTheForkToStop();
+  cluster_->StartNode(leader);
+  ReplaceFirstHost(3);
+  RollBackFirstHost(/*absent_index=*/followers[0]);
+  simulator_.RunFor(5s);
+  ExpectReportedAndIsolatedFork();
+}
+
+// The two lineages have no common term, and the intact one starts at the lower version.
+TEST_P(ForkedClusterTest, ForkThatIsUpgradedLaterStopsNoNode) {
+  const auto upgrade_first_node = [this] {
+    supports_lineage_ = true;
+    cluster_->GetMachine(0).Kill();
+    cluster_->StartNode(0);
+    simulator_.RunFor(10s);
+  };
+  supports_lineage_ = false;
+  StartFirstHost(1);
+  BackUpDisks();
+  upgrade_first_node();
+  ReplaceFirstHost(2);
+  supports_lineage_ = false;
+  RollBackFirstHost();
+  ChangeMapOfFork();
+  upgrade_first_node();
+  ExpectReportedAndIsolatedFork();
+}
+
+TEST_P(ForkedClusterTest, VotersRestartTwoSecondsApartBesideAForkOfOneNode) {
+  ExpectRestartedVotersToServe(1, 2s);
+}
+
+TEST_P(ForkedClusterTest, VotersRestartTwoSecondsApartBesideAForkOfThreeNodes) {
+  ExpectRestartedVotersToServe(3, 2s);
+}
+
+TEST_P(ForkedClusterTest, VotersRestartTenSecondsApartBesideAForkOfOneNode) {
+  ExpectRestartedVotersToServe(1, 10s);
+}
+
+TEST_P(ForkedClusterTest, VotersRestartTenSecondsApartBesideAForkOfThreeNodes) {
+  ExpectRestartedVotersToServe(3, 10s);
+}
+
+// The fork's node is still a voter in the intact map.
+TEST_P(ForkedClusterTest, IntactNodeRedirectsNoClientToTheFork) {
+  CreateFork(1, 2);
+  ExpectReportedAndIsolatedFork();
+  cluster_->GetMachine(2).Kill();
+  simulator_.RunFor(5s);
+  EXPECT_EQ(Lookup("/after"), ErrorCode::kUnavailable);
 }
 
 TEST_P(ForkedClusterTest, LaterMapOfTheForkDoesNotSpread) {
   CreateFork(1, 2);
-  for (int count = 0; count < 101; ++count) {
-    pb::ControlRequest request;
-    request.mutable_set_balancer()->set_enabled(count % 2 == 1);
-    ASSERT_TRUE(cluster_->ControlAt(0, request).ok());
-  }
+  ChangeMapOfFork();
   const uint64_t fork_version = cluster_->FindMember(0)->GetMetrics().map_version;
-  ExpectOnlyTheForkToStop();
+  ExpectReportedAndIsolatedFork();
   EXPECT_LT(cluster_->FindMember(1)->GetMetrics().map_version, fork_version);
 }
 
@@ -193,7 +296,7 @@ TEST_P(ForkedClusterTest, NodesThatJoinTheForkDisplaceNoNodeWithTheirIds) {
   for (int count = 0; count < 3; ++count) cluster_->AddNode();
   SeparateHistories();
   simulator_.RunFor(10s);
-  ExpectOnlyTheForkToStop();
+  ExpectReportedAndIsolatedFork();
 }
 
 // Whether the first host commits anything before the first contact is a race.

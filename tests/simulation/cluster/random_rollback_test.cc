@@ -66,10 +66,6 @@ TEST_P(RandomRollbackTest, IntactNodesKeepRunningAndKeepTheirFiles) {
   }
   ReplaceClient();
   ExpectFilledDirectory("/data");
-  for (const Status& error : cluster_->GetFatalErrors()) {
-    EXPECT_THAT(error.message(), testing::HasSubstr("belongs to a fork"));
-  }
-  cluster_.reset();  // TearDown expects no fatal error.
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomRollbackTest, GetTestSeeds());

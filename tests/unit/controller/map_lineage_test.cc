@@ -7,12 +7,9 @@
 namespace ridgeway {
 namespace {
 
-using enum LineageRelation;
-
 struct Term {
   uint64_t first_version = 0;
   uint64_t term = 0;
-  int64_t wall_time_ms = 0;
 };
 
 ClusterMap CreateMap(uint64_t version, const std::vector<Term>& terms) {
@@ -23,7 +20,6 @@ ClusterMap CreateMap(uint64_t version, const std::vector<Term>& terms) {
     pb::MapTerm record;
     record.set_first_version(term.first_version);
     record.set_term(term.term);
-    record.set_wall_time_ms(term.wall_time_ms);
     AppendToLineage(record, settings);
   }
   ClusterMap map;
@@ -31,16 +27,16 @@ ClusterMap CreateMap(uint64_t version, const std::vector<Term>& terms) {
   return map;
 }
 
-void ExpectFork(const ClusterMap& fork, const ClusterMap& intact) {
-  EXPECT_EQ(CompareLineages(GetLineage(fork), GetLineage(intact)), kLeftIsFork);
-  EXPECT_EQ(CompareLineages(GetLineage(intact), GetLineage(fork)), kRightIsFork);
+void ExpectConflict(const ClusterMap& fork, const ClusterMap& intact) {
+  EXPECT_TRUE(AreLineagesInConflict(GetLineage(fork), GetLineage(intact)));
+  EXPECT_TRUE(AreLineagesInConflict(GetLineage(intact), GetLineage(fork)));
   EXPECT_FALSE(fork.version() > intact.version() ? MayDescendFrom(fork, intact)
                                                  : MayDescendFrom(intact, fork));
 }
 
 void ExpectDescendant(const ClusterMap& later, const ClusterMap& earlier) {
-  EXPECT_EQ(CompareLineages(GetLineage(later), GetLineage(earlier)), kSameHistory);
-  EXPECT_EQ(CompareLineages(GetLineage(earlier), GetLineage(later)), kSameHistory);
+  EXPECT_FALSE(AreLineagesInConflict(GetLineage(later), GetLineage(earlier)));
+  EXPECT_FALSE(AreLineagesInConflict(GetLineage(earlier), GetLineage(later)));
   EXPECT_TRUE(MayDescendFrom(later, earlier));
 }
 
@@ -51,25 +47,29 @@ TEST(MapLineageTest, LaggingMapIsNoConflict) {
   ExpectDescendant(map, CreateMap(20, {{5, 2}, {20, 3}}));
 }
 
-TEST(MapLineageTest, ForkHasBranchedAtTheLowerVersion) {
+TEST(MapLineageTest, BranchesAtDifferentVersionsConflict) {
   for (const uint64_t fork_version : {10, 40, 500}) {
     const ClusterMap fork = CreateMap(fork_version, {{1, 2}, {10, 900}});
-    ExpectFork(fork, CreateMap(50, {{1, 2}}));
-    ExpectFork(fork, CreateMap(50, {{1, 2}, {30, 3}}));
-    ExpectFork(fork, CreateMap(50, {{1, 2}, {30, 1000}}));
+    ExpectConflict(fork, CreateMap(50, {{1, 2}}));
+    ExpectConflict(fork, CreateMap(50, {{1, 2}, {30, 3}}));
+    ExpectConflict(fork, CreateMap(50, {{1, 2}, {30, 1000}}));
   }
 }
 
-TEST(MapLineageTest, ForkFromTheSameVersionHasBranchedLater) {
-  const ClusterMap intact = CreateMap(50, {{1, 2}, {10, 500, 1000}});
+TEST(MapLineageTest, BranchesAtTheSameVersionConflict) {
+  const ClusterMap intact = CreateMap(50, {{1, 2}, {10, 500}});
   for (const uint64_t term : {400, 900})
-    ExpectFork(CreateMap(12, {{1, 2}, {10, term, 2000}}), intact);
+    ExpectConflict(CreateMap(12, {{1, 2}, {10, term}}), intact);
 }
 
 TEST(MapLineageTest, ForkFromBeforeTheFirstLineageIsRefused) {
   const ClusterMap intact = CreateMap(50, {{30, 3}});
-  ExpectFork(CreateMap(12, {{10, 900}}), intact);
+  ExpectConflict(CreateMap(12, {{10, 900}}), intact);
   EXPECT_FALSE(MayDescendFrom(CreateMap(60, {}), intact));
+}
+
+TEST(MapLineageTest, LineageThatStartsAfterTheOtherMapConflicts) {
+  ExpectConflict(CreateMap(110, {{100, 900}}), CreateMap(50, {{30, 3}}));
 }
 
 TEST(MapLineageTest, MapFromBeforeTheTrimmedLineageIsNoConflict) {

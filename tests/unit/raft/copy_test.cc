@@ -57,6 +57,29 @@ TEST_F(CopyTest, AcceptedMajorityNeedsNoOtherVoter) {
   EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
 }
 
+// Different entries of one term would compare as equal when the two histories meet.
+TEST_F(CopyTest, AcceptedCopiesSkipTheForgottenTerms) {
+  for (const std::vector<NodeId>& voters : {std::vector<NodeId>{1, 2, 3}, {1}}) {
+    ASSERT_TRUE(cluster.ChangeVoters(kGroup, voters));
+    RunFor(1s);
+    SaveImages(voters);
+    const GroupHistory copied_history = cluster.GetHistory(kGroup);
+    for (int restart_count = 0; restart_count < 3; ++restart_count) {
+      for (const NodeId node : voters) cluster.GetMachine(node).Kill();
+      for (const NodeId node : voters) StartNode(node);
+      ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
+      RunFor(1s);
+    }
+    const uint64_t forgotten_term = cluster.FindGroup(1, kGroup)->GetTerm();
+    RestartFromImages();
+    cluster.GetHistory(kGroup) = copied_history;
+    for (const NodeId node : voters) AcceptAndRestart(node);
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
+    ASSERT_TRUE(cluster.ConfirmRead(1, kGroup));
+    EXPECT_GT(cluster.FindGroup(1, kGroup)->GetTerm(), forgotten_term);
+  }
+}
+
 TEST_F(CopyTest, LaggingVoterDoesNotVerifyTwoCopies) {
   cluster.GetMachine(3).Kill();
   SaveImages({1, 2});
