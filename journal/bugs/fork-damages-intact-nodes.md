@@ -16,7 +16,9 @@ prevented (see the [fault model](../../docs/guarantees.md#fault-model)), but wha
 | --- | --- |
 | Wait for all voters after each restart | Does not help: all old voters answer. It also makes one failure plus one restart an outage |
 | Rank two logs by term or membership | Tried before. The fork has the higher term, and can change its membership |
-| A conflict is a relation between two replicas, and stops neither (chosen) | Each side serves exactly while it has a quorum. Only the map's lineage ranks them, and only a leader of the controller can stop the other side |
+| Rank two maps by their lineages, and stop the fork durably | Built and removed: [it stopped the intact side](#wrong-guess-a-lineage-shows-which-side-is-the-fork) in three of four cases |
+| Stop a side if a witness has boot evidence of its rollback | Not built. It needs an argument that a fork never has such evidence against an intact node. Of a disk and its clone, each is rolled back for the other's witness |
+| A conflict is a relation between two replicas or maps, and stops neither (chosen) | Each side serves exactly while it has a quorum. The cost: a client with a seed in the fork can get old answers until the operator stops it |
 
 Wrong guesses of a prototype: if any node that could reach a controller might stop a fork, one returning witness stopped both serving nodes. With the join token only in the duplicate
 probe, the intact nodes ran but served nothing, because the refusal carried disk evidence about the other node with their id.
@@ -30,9 +32,7 @@ probe, the intact nodes ran but served nothing, because the refusal carried disk
 - A skip at *every* restart adds a round of syncs to the election. With syncs of 1.2 s, a shard then had no leader 18 s after its leader had restarted. So a reply says whether its sender
   still has terms to skip, and one restart beside running voters skips nothing. A node of 0.2.0 never says so, which only costs a skip.
 - After the restart of a quorum, a voter often finds a term slightly ahead of its clock. That used to cause a random skip of up to 109 minutes of terms, after which a fork's term
-  need not be the higher one. A lead of 32 terms now counts as the present, and the lineage breaks ties by wall time instead of by term.
-- The tie is the usual case, since an image of a stopped host is followed by an election in both histories. If the fork's clock is then behind the time of that first election, the
-  intact side stops instead. It keeps its files, and `--accept-copy` starts it again.
+  need not be the higher one. A lead of 32 terms now counts as the present.
 - The editor adds the lineage to the first delta of a term, and not when the term starts, so the same code covers a version that is raised during a term.
 - The token has a flag in the envelope. A node omits it from a map for a peer that sent none, so that a program of 0.2.0 still learns that it is too old.
   Omitting it from every such message was wrong: two nodes that had met before the raise never started to send it.
@@ -40,3 +40,20 @@ probe, the intact nodes ran but served nothing, because the refusal carried disk
 - Checking only deltas and fetches missed a fork. The intact controller's own leader sent its reports to the fork's controller, so no map message crossed. The reply to a
   report, and a conflict of two logs, now start the exchange too.
 - The controller also ignores routes from an earlier term, and a report with a voter that has no record. Placement would have aborted on the second.
+
+## Wrong guess: a lineage shows which side is the fork
+
+We assumed that a fork starts a term directly after the version of its disks, and the intact history only at its next election. So the side with the lower version at the branch exited, and
+refused to start. A [review](review-of-fork-fixes.md) made the intact side exit in three ways:
+
+- After the image of a stopped host, both histories elect at the same version. The wall time broke the tie, and the fork's clock was behind. We knew of this case, and had wrongly accepted it.
+- The image had an uncommitted map change, which only the fork committed. The intact term then started at the lower version.
+- A lineage starts at feature version 6, so the side that was upgraded first seemed to have branched first.
+
+Exceptions for these three would have left a heuristic whose failure is an outage, so the stop is deleted. It had hidden three gaps, which matter once both sides keep running:
+
+- A lineage that started after the other map's version counted as trimmed. The intact nodes adopted the map of a fork that was upgraded later, in 10 of 10 seeds. Only a full lineage can have been trimmed.
+- An intact node named the fork's node to clients while that was still a voter. Without an intact leader, a lookup got `not_found` instead of `unavailable`, in 2 of 2 seeds.
+- Calls and reports crossed between the sides. They are now dropped; that change came from reading, not from a failed test.
+
+Clients do not compare histories. One that already has an address of the fork can still use it.

@@ -44,3 +44,8 @@ The following verdicts come from reading.
 | `TwoMissingManifestsAreRestoredFromTheLog` | As strict for the log, and also checks that the flag survives a restart |
 | `release_fixture.replace_data` | An extracted archive is a copy, so it needs the command. But `--accept-copy` now opens each old format before the server does |
 | `ScaleTest.EightyNodes` | Its file is unchanged |
+
+## Outcome
+
+The stop is [deleted](fork-damages-intact-nodes.md#wrong-guess-a-lineage-shows-which-side-is-the-fork), and `ForkedClusterTest` has the three cases in which intact nodes stopped. A fork that stays on 0.2.0 is still unreported.
+`AcceptedCopiesSkipTheForgottenTerms` succeeds the deleted test. The voters restart 2 s and 10 s apart, with both cluster sizes on each seed. The clone's test allows one exit again, of the clone or its original.
