@@ -223,7 +223,7 @@ def test_configuration_page(create_cluster, tmp_path):
         "/var/lib/ridgeway": tmp_path, "/etc/ridgeway": cluster.directory / "credentials",
         r"0\.0\.0\.0|meta\d\.example\.com": "127.0.0.1", ":7000": f":{cluster.base_port}"}))
     bootstrap, start = page.get_code("sh")[0].splitlines()
-    run_shell([bootstrap], cluster, {r"--initial-nodes \d+": "--initial-nodes 1"}, tmp_path)
+    run_shell([bootstrap], cluster, {r"--initial-nodes \d+ &&": "--initial-nodes 1"}, tmp_path)
     node = subprocess.Popen(["bash", "-c", f"exec {BUILD_DIRECTORY}/bin/{start}"], cwd=tmp_path)
     try:
         status = cluster.run_json("status", "--wait")

@@ -17,6 +17,11 @@ def read_memory_mib(pid, field):
     return int(re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) / 1024
 
 
+def count_measured_entries(cluster):
+    partitions = cluster.run_json("top", "--rows", 1000)["partitions"]
+    return sum(partition["entry_count"] or 0 for partition in partitions)
+
+
 def create_wide_directory(create_cluster):
     cluster = create_cluster(node_count=1)
     cluster.run("admin", "balancer", "off")
@@ -42,7 +47,7 @@ def test_size_walk_of_many_subdirectories(create_cluster):
     initial_mib = read_memory_mib(pid, "VmHWM")
 
     cluster.run("admin", "balancer", "on")
-    wait_until(lambda: any((partition["entry_count"] or 0) >= DIRECTORY_COUNT
-                           for partition in cluster.run_json("top")["partitions"]),
+    # The balancer can split the measured partition between two polls, which keeps the sum.
+    wait_until(lambda: count_measured_entries(cluster) >= DIRECTORY_COUNT,
                "the partition is measured")
     assert read_memory_mib(pid, "VmHWM") - initial_mib < MAX_GROWTH_MIB
