@@ -62,8 +62,9 @@ void ClientPool::CreateFile(const std::string& path, bool replaces, size_t paddi
   for (size_t count = 0; count < padding_count; ++count) {
     options.locations.push_back({kTrackedServer + 1, random_.Generate()});
   }
-  StartCall(std::move(record), std::move(done),
-            [&](AsyncClient& client, auto callback) { client.Create(path, options, callback); });
+  StartCall(std::move(record), std::move(done), [&](AsyncClient& client, const auto& callback) {
+    client.Create(path, options, callback);
+  });
 }
 
 void ClientPool::UpdateFile(const std::string& path, const Entry& entry, Callback done) {
@@ -71,7 +72,7 @@ void ClientPool::UpdateFile(const std::string& path, const Entry& entry, Callbac
   std::vector<Location> locations = entry.locations;
   locations.front() = {kTrackedServer, ++last_object_};
   StartCall({.operation = "update", .path = path, .size = size, .new_objects = {last_object_}},
-            std::move(done), [&](AsyncClient& client, auto callback) {
+            std::move(done), [&](AsyncClient& client, const auto& callback) {
               client.Update(path,
                             {.size = size, .locations = locations, .if_version = entry.version},
                             callback);
@@ -80,47 +81,48 @@ void ClientPool::UpdateFile(const std::string& path, const Entry& entry, Callbac
 
 void ClientPool::Lookup(const std::string& path, Callback done) {
   StartCall({"lookup", path}, std::move(done),
-            [&](AsyncClient& client, auto callback) { client.Lookup(path, {}, callback); });
+            [&](AsyncClient& client, const auto& callback) { client.Lookup(path, {}, callback); });
 }
 
 void ClientPool::Mkdir(const std::string& path, Callback done) {
   StartCall({"mkdir", path}, std::move(done),
-            [&](AsyncClient& client, auto callback) { client.Mkdir(path, {}, callback); });
+            [&](AsyncClient& client, const auto& callback) { client.Mkdir(path, {}, callback); });
 }
 
 void ClientPool::Rename(const std::string& path, const std::string& destination, bool replaces,
                         Callback done) {
   StartCall({"rename", path, destination, replaces}, std::move(done),
-            [&](AsyncClient& client, auto callback) {
+            [&](AsyncClient& client, const auto& callback) {
               client.Rename(path, destination, {replaces}, callback);
             });
 }
 
 void ClientPool::Delete(const std::string& path, Callback done) {
   StartCall({"delete", path}, std::move(done),
-            [&](AsyncClient& client, auto callback) { client.Delete(path, callback); });
+            [&](AsyncClient& client, const auto& callback) { client.Delete(path, callback); });
 }
 
 void ClientPool::RemoveTree(const std::string& path, bool is_permanent, Callback done) {
   StartCall({is_permanent ? "remove_tree" : "trash_tree", path}, std::move(done),
-            [&](AsyncClient& client, auto callback) {
+            [&](AsyncClient& client, const auto& callback) {
               client.RemoveTree(path, {is_permanent}, callback);
             });
 }
 
 void ClientPool::PurgeTrash(const std::string& id, Callback done) {
   StartCall({"purge_trash", id}, std::move(done),
-            [&](AsyncClient& client, auto callback) { client.PurgeTrash(id, callback); });
+            [&](AsyncClient& client, const auto& callback) { client.PurgeTrash(id, callback); });
 }
 
 void ClientPool::SetQuota(const std::string& path, const QuotaLimits& limits, Callback done) {
-  StartCall({"set_quota", path}, std::move(done),
-            [&](AsyncClient& client, auto callback) { client.SetQuota(path, limits, callback); });
+  StartCall({"set_quota", path}, std::move(done), [&](AsyncClient& client, const auto& callback) {
+    client.SetQuota(path, limits, callback);
+  });
 }
 
 void ClientPool::GetQuota(const std::string& path, Callback done) {
   StartCall({"get_quota", path}, std::move(done),
-            [&](AsyncClient& client, auto callback) { client.GetQuota(path, callback); });
+            [&](AsyncClient& client, const auto& callback) { client.GetQuota(path, callback); });
 }
 
 }  // namespace ridgeway::simulation

@@ -38,7 +38,7 @@ class ClientPool {
 
   // Calls `start(client, callback)`, where `callback` takes a Status or any Result.
   template <typename Start>
-  void StartCall(CallRecord record, Callback done, Start start) {
+  void StartCall(CallRecord record, Callback done, const Start& start) {
     const auto call = BeginCall(std::move(record));
     start(SelectClient(), [this, call, done = std::move(done)]<typename Outcome>(Outcome outcome) {
       if constexpr (std::is_same_v<Outcome, Status>) {

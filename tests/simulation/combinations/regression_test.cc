@@ -16,7 +16,7 @@ void RunSuccessfully(World& world, Actor& actor, const std::string& command_line
 
 TEST(CombinationRegressionTest, RestoreOntoAnotherFileLeaksNoObject) {
   const auto script = [](World& world, Actor& actor) {
-    const auto replace_file = [&](auto done) {
+    const auto replace_file = [&](const auto& done) {
       world.clients().CreateFile("/file", /*replaces=*/true, /*padding_count=*/0, done);
     };
     const std::string backup = world.CreateFileName();

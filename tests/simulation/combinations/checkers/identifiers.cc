@@ -33,7 +33,7 @@ class IdentifierChecker final : public Feature {
     if (after.is_offline() || after.index == 0) return;
     for (const auto& [id, entry] : after.entries) {
       uint64_t& max_counter = max_version_counters_[id];
-      if (before.is_offline() && entry.version_counter < max_counter) {
+      if (before.is_offline() && !entry.is_directory && entry.version_counter < max_counter) {
         world_.Fail("the recovery set the version of {} back from {} to {}", entry.path,
                     max_counter, entry.version_counter);
       }

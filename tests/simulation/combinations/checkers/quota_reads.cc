@@ -31,8 +31,8 @@ class QuotaReadChecker final : public Feature {
     for (const std::string& path : model_->ListPaths()) {
       if (model_->GetSamples(path, Now()).back().second.directory == 0) continue;
       for (int attempt = 0; !world_.has_failed(); ++attempt) {
-        const CallRecord call =
-            World::AwaitCall(actor, [&](auto done) { world_.clients().GetQuota(path, done); });
+        const CallRecord call = World::AwaitCall(
+            actor, [&](const auto& done) { world_.clients().GetQuota(path, done); });
         if (call.status.ok() &&
             call.GetValue<std::optional<Quota>>().value_or(Quota{.is_exact = true}).is_exact)
           break;

@@ -4,7 +4,8 @@ namespace ridgeway::simulation {
 namespace {
 
 // Replaces the disks of several nodes with earlier file copies, or rolls them back at block level.
-// Each group keeps a majority of intact voters, which run. The fault model excludes the rest.
+// A majority of file copies waits until the originals return. The fault model excludes a majority
+// of rollbacks.
 class OldDisks final : public Feature {
  public:
   using Feature::Feature;
@@ -18,15 +19,30 @@ class OldDisks final : public Feature {
         if (const ClusterMember* node = cluster.FindMember(index))
           images[index] = {node->id(), cluster.GetMachine(index).GetDisk().CopyImage()};
       }
+      const VoterSets former_voters = ListVoters();
       if (!WaitForNextAction(actor, 3s) || !world_.TryBeginExclusiveFault()) continue;
       world_.ForbidOtherFaults();
+      const bool spares_majorities = random_.GenerateBool(0.7);
       std::set<size_t> indexes;
       for (const auto& [index, image] : images) {
         indexes.insert(index);
-        if (cluster.FindIndex(image.first) != index || !LeavesAllMajorities(indexes))
+        if (cluster.FindIndex(image.first) != index ||
+            (spares_majorities && !LeavesAllMajorities(indexes, ListVoters())))
           indexes.erase(index);
       }
-      for (const size_t index : indexes) ReplaceDisk(index, images[index].second);
+      const bool has_majority = !LeavesAllMajorities(indexes, ListVoters());
+      const bool may_roll_back = !has_majority && LeavesAllMajorities(indexes, former_voters);
+      std::map<size_t, DiskImage> originals;
+      for (const size_t index : indexes) {
+        originals[index] =
+            ReplaceDisk(index, images[index].second, !may_roll_back || random_.GenerateBool(0.5));
+      }
+      if (has_majority) {
+        RIDGEWAY_COVER("combination.majority_of_file_copies");
+        actor.Sleep(random_.GenerateDuration(1s, 6s));
+        for (const auto& [index, image] : originals)
+          ReplaceDisk(index, image, /*is_file_copy=*/false);
+      }
       if (indexes.size() > 1) RIDGEWAY_COVER("combination.several_old_disks");
       while (world_.SleepWhileActive(actor, 2s) && !world_.IsSettled()) {
       }
@@ -35,9 +51,18 @@ class OldDisks final : public Feature {
   }
 
  private:
-  bool LeavesAllMajorities(const std::set<size_t>& indexes) {
+  using VoterSets = std::vector<std::set<size_t>>;
+
+  VoterSets ListVoters() {
+    VoterSets groups;
     for (GroupId group = kControllerGroup; group <= world_.observer().shards().size(); ++group) {
-      const std::set<size_t> voters = world_.FindVoterIndexes(group);
+      groups.push_back(world_.FindVoterIndexes(group));
+    }
+    return groups;
+  }
+
+  static bool LeavesAllMajorities(const std::set<size_t>& indexes, const VoterSets& groups) {
+    for (const std::set<size_t>& voters : groups) {
       if (2 * std::ranges::count_if(indexes,
                                     [&](size_t index) { return voters.contains(index); }) >=
           std::ssize(voters))
@@ -46,13 +71,15 @@ class OldDisks final : public Feature {
     return true;
   }
 
-  void ReplaceDisk(size_t index, const DiskImage& image) {
-    const bool is_file_copy = random_.GenerateBool(0.5);
+  // Returns the former contents.
+  DiskImage ReplaceDisk(size_t index, const DiskImage& image, bool is_file_copy) {
     world_.Trace("node index {} gets an old {}", index, is_file_copy ? "file copy" : "disk");
     const FaultTable::FaultId crash = world_.faults().CrashNode(index);
     Disk& disk = world_.cluster().GetMachine(index).GetDisk();
+    DiskImage original = disk.CopyImage();
     is_file_copy ? disk.RestoreCopy(image) : disk.RollBack(image);
     world_.faults().EndFault(crash);
+    return original;
   }
 };
 

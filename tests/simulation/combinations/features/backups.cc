@@ -58,11 +58,11 @@ class BackupAndRestore final : public Feature {
 
   void RemovePath(Actor& actor, const std::string& path) {
     const CallRecord deletion =
-        World::AwaitCall(actor, [&](auto done) { world_.clients().Delete(path, done); });
+        World::AwaitCall(actor, [&](const auto& done) { world_.clients().Delete(path, done); });
     if (deletion.status.code() != ErrorCode::kIsDirectory) return;
     const bool is_permanent = random_.GenerateBool(0.8);
-    World::AwaitCall(actor,
-                     [&](auto done) { world_.clients().RemoveTree(path, is_permanent, done); });
+    World::AwaitCall(
+        actor, [&](const auto& done) { world_.clients().RemoveTree(path, is_permanent, done); });
   }
 
   PathGenerator paths_{world_};

@@ -15,7 +15,7 @@ class FileWorkload final : public Feature {
     for (size_t index = 0; index < 3 * kTopDirectoryCount; ++index) {
       const std::string path =
           index < kTopDirectoryCount ? GetTopDirectory(index) : paths_.GenerateDirectoryPath();
-      World::AwaitCall(actor, [&](auto done) { world_.clients().Mkdir(path, done); });
+      World::AwaitCall(actor, [&](const auto& done) { world_.clients().Mkdir(path, done); });
       if (!random_.GenerateBool(0.6)) continue;
       world_.RunCommand(actor, fmt::format("admin migrate {} --to {}", path,
                                            random_.GenerateBetween(

@@ -95,7 +95,7 @@ class GarbageCollection final : public Feature {
       const size_t limit = random_.GenerateBool(0.4) ? random_.GenerateBetween(1, 8) : 100'000;
       world_.clients().StartCall(
           {"read_garbage"}, std::bind_front(&GarbageCollection::AcknowledgeBatch, this),
-          [&](AsyncClient& client, auto callback) { client.ReadGarbage(limit, callback); });
+          [&](AsyncClient& client, const auto& callback) { client.ReadGarbage(limit, callback); });
     });
   }
 
@@ -110,9 +110,10 @@ class GarbageCollection final : public Feature {
       return;
     const Duration delay = random_.GenerateDuration({}, random_.GenerateBool(0.9) ? 1ms : 20s);
     world_.simulator().Schedule(delay, [this, batch = read.GetValue<GarbageBatch>()] {
-      world_.clients().StartCall(
-          {"acknowledge_garbage"}, {},
-          [&](AsyncClient& client, auto callback) { client.AcknowledgeGarbage(batch, callback); });
+      world_.clients().StartCall({"acknowledge_garbage"}, {},
+                                 [&](AsyncClient& client, const auto& callback) {
+                                   client.AcknowledgeGarbage(batch, callback);
+                                 });
     });
   }
 

@@ -19,14 +19,14 @@ class GarbageBacklog final : public Feature {
       if (random_.GenerateBool(0.15)) {
         clients.StartCall(
             {.operation = "create", .path = path, .replaces = true}, {},
-            [&](AsyncClient& client, auto callback) {
+            [&](AsyncClient& client, const auto& callback) {
               client.Create(path,
                             {.locations = {{kFailedServer, random_.Generate()}}, .replace = true},
                             callback);
             });
       }
       for (int count = 0; count < kFileCount; ++count) {
-        const auto replace_file = [&](auto done) {
+        const auto replace_file = [&](const auto& done) {
           clients.CreateFile(path, /*replaces=*/true, kMaxLocationCount - 2, done);
         };
         if (!World::AwaitCall(actor, replace_file).status.ok()) break;

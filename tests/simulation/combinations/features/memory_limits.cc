@@ -26,7 +26,7 @@ class MemoryLimits final : public Feature {
     while (WaitForNextAction(actor, 700ms)) {
       if (random_.GenerateBool(0.1)) peak_end_ = Now() + random_.GenerateDuration({}, 2s);
       const std::string directory = paths_.GenerateDirectoryPath();
-      World::AwaitCall(actor, [&](auto done) { world_.clients().Mkdir(directory, done); });
+      World::AwaitCall(actor, [&](const auto& done) { world_.clients().Mkdir(directory, done); });
       for (uint64_t index = random_.GenerateBelow(12); index > 0; --index) {
         world_.clients().CreateFile(fmt::format("{}/large{}", directory, index), /*replaces=*/false,
                                     padding_count);

@@ -65,7 +65,7 @@ class QuotaTeams final : public Feature {
   }
 
   void SetLimit(Actor& actor, uint64_t entry_count) {
-    World::AwaitCall(actor, [&](auto done) {
+    World::AwaitCall(actor, [&](const auto& done) {
       world_.clients().SetQuota(root_, {.entry_count = entry_count}, done);
     });
   }
@@ -73,7 +73,7 @@ class QuotaTeams final : public Feature {
   void CreateTeam(Actor& actor, bool spans_shards) {
     for (const std::string_view suffix : {"", "/a", "/b", "/c", "-outside"}) {
       const std::string path = root_ + std::string(suffix);
-      World::AwaitCall(actor, [&](auto done) { world_.clients().Mkdir(path, done); });
+      World::AwaitCall(actor, [&](const auto& done) { world_.clients().Mkdir(path, done); });
       if (!suffix.starts_with('/') || (spans_shards && random_.GenerateBool(0.8)))
         world_.RunCommand(actor, FormatMigration(path));
     }
@@ -99,7 +99,8 @@ class QuotaTeams final : public Feature {
       world_.simulator().GetNetwork().StallDelivery(ChooseFrom(world_.cluster().GetAddresses()),
                                                     10ms);
     }
-    World::AwaitCall(actor, [&](auto done) { world_.clients().Delete(SelectFile(root_), done); });
+    World::AwaitCall(actor,
+                     [&](const auto& done) { world_.clients().Delete(SelectFile(root_), done); });
     CreateFiles(SelectSubdirectory(), 1);
     actor.Sleep(random_.GenerateDuration(3ms, 15ms));
   }
@@ -137,13 +138,15 @@ class QuotaTeams final : public Feature {
     ClientPool& clients = world_.clients();
     clients.GetQuota(root_);
     actor.Sleep(2ms);
-    World::AwaitCall(actor,
-                     [&](auto done) { clients.Rename(root_, new_path, /*replaces=*/false, done); });
+    World::AwaitCall(actor, [&](const auto& done) {
+      clients.Rename(root_, new_path, /*replaces=*/false, done);
+    });
     clients.SetQuota(new_path, {.entry_count = ++limit_});
     CreateFiles(new_path + "/b", 1);
     actor.Sleep(100ms);
-    World::AwaitCall(actor,
-                     [&](auto done) { clients.Rename(new_path, root_, /*replaces=*/false, done); });
+    World::AwaitCall(actor, [&](const auto& done) {
+      clients.Rename(new_path, root_, /*replaces=*/false, done);
+    });
     actor.Sleep(100ms);
   }
 

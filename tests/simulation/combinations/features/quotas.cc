@@ -36,9 +36,9 @@ class QuotaWorkload final : public Feature {
     if (quota_paths_.size() < 6 && random_.GenerateBool(0.4)) return SetQuota(SelectDirectory());
     const std::string path = ChooseFrom(quota_paths_);
     if (random_.GenerateBool(0.7)) return SetQuota(path);
-    world_.clients().StartCall({"clear_quota", path}, {}, [&](AsyncClient& client, auto callback) {
-      client.ClearQuota(path, callback);
-    });
+    world_.clients().StartCall(
+        {"clear_quota", path}, {},
+        [&](AsyncClient& client, const auto& callback) { client.ClearQuota(path, callback); });
   }
 
   void SetQuota(const std::string& path) {

@@ -17,9 +17,9 @@ class TrashWorkload final : public Feature {
       if (choice < 4) {
         world_.clients().RemoveTree(paths_.SelectSubdirectory(), /*is_permanent=*/false);
       } else if (choice < 7) {
-        world_.clients().StartCall({"list_trash"}, {}, [](AsyncClient& client, auto callback) {
-          client.ListTrash(callback);
-        });
+        world_.clients().StartCall(
+            {"list_trash"}, {},
+            [](AsyncClient& client, const auto& callback) { client.ListTrash(callback); });
       } else {
         UseTrashedTree();
       }
@@ -41,7 +41,7 @@ class TrashWorkload final : public Feature {
     if (choice < 3) return;
     const std::string destination = paths_.GenerateDirectoryPath();
     world_.clients().StartCall({"restore_trash", id, destination}, {},
-                               [&](AsyncClient& client, auto callback) {
+                               [&](AsyncClient& client, const auto& callback) {
                                  client.RestoreTrash(id, {destination}, callback);
                                });
   }
