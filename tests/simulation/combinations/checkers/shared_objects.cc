@@ -1,3 +1,4 @@
+#include "base/trash_path.h"
 #include "simulation/combinations/feature.h"
 #include "simulation/combinations/models/recovery_log.h"
 
@@ -38,7 +39,8 @@ class SharedObjectChecker final : public Feature {
     for (const auto& [object, paths] : world_.observer().FindSharedObjects()) {
       if (!recovered_paths_.contains(object)) continue;
       const bool has_moved = recovered_paths_[object] != paths;
-      if (recovery.warnings.find(has_moved ? "location" : paths.front()) != std::string::npos)
+      if (recovery.warnings.find(has_moved ? "location" : GetOriginalPath(paths.front())) !=
+          std::string::npos)
         continue;
       world_.Fail("the recovery completed without a warning that {} and {} share object {}",
                   paths[0], paths[1], object);

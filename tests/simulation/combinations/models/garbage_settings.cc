@@ -10,12 +10,14 @@ void GarbageSettingsModel::Possibilities::Include(const Possibilities& other) {
 }
 
 GarbageSettingsModel::GarbageSettingsModel(World& world) : world_(world) {
-  world.command_started.Subscribe(this, &GarbageSettingsModel::RecordCommand);
-  world.command_ended.Subscribe(this, &GarbageSettingsModel::RecordCommand);
+  world.command_started.Subscribe(
+      [this](const CommandRecord& command) { RecordCommand(/*is_start=*/true, command); });
+  world.command_ended.Subscribe(
+      [this](const CommandRecord& command) { RecordCommand(/*is_start=*/false, command); });
   world.observer().shard_changed.Subscribe(this, &GarbageSettingsModel::RecordLostSettings);
 }
 
-void GarbageSettingsModel::RecordCommand(const CommandRecord& command) {
+void GarbageSettingsModel::RecordCommand(bool is_start, const CommandRecord& command) {
   const bool enables = command.IsSubcommand("garbage", "enable");
   if (!enables && !command.IsSubcommand("garbage", "disable")) return;
   Possibilities settings = history_.back().second;
@@ -25,7 +27,9 @@ void GarbageSettingsModel::RecordCommand(const CommandRecord& command) {
       option != command.arguments.end()) {
     settings.min_delay = settings.max_delay = std::stoll(option[1]) * 1s;
   }
-  if (!command.has_succeeded()) settings.Include(history_.back().second);
+  if (is_start) has_overlap_ = running_command_count_ > 0;
+  running_command_count_ += is_start ? 1 : -1;
+  if (!command.has_succeeded() || has_overlap_) settings.Include(history_.back().second);
   history_.emplace_back(world_.Now(), settings);
 }
 

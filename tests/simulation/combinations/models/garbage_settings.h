@@ -25,11 +25,13 @@ class GarbageSettingsModel {
   Possibilities GetPossibilities(TimePoint start, TimePoint end) const;
 
  private:
-  void RecordCommand(const CommandRecord& command);
+  void RecordCommand(bool is_start, const CommandRecord& command);
   void RecordLostSettings(const ShardView& before, const ShardView& after);
 
   World& world_;
   std::vector<std::pair<TimePoint, Possibilities>> history_ = {{}};
+  int running_command_count_ = 0;
+  bool has_overlap_ = false;  // Of commands, so any of them may have been the last.
 };
 
 }  // namespace ridgeway::simulation
