@@ -51,11 +51,29 @@ a part of it, before the next sum shows the gap.
 - **The share needs the version gate, although this release never logs it.** The first commit sent it at any version. A reader of that commit, a model, saw that a leader of
   0.2.0 copies the whole answer into its log, unknown fields included (`FeatureVersion5SendsNoShare`).
 
+## Corrections after a review
+
+A tester, a model, found five gaps. Both fixes change only what a leader proposes, from feature version 6 on.
+
+**A fast writer reached 2,013 entries of 100.** The ceiling applied only after a query had timed out, about 3.5 s into the silence. It now applies at the first tick
+1.25 s after the last contact, while the query is pending, which is within the 2 s of a healthy quota. A shorter delay would refuse writes on a shard that gets no polls yet
+and queries once a second. A check in each write would be exact, but would refuse a healthy burst above the allowance, and would sum the shard's partitions for each write.
+The cost: a writer that has used its allowance can get `unavailable` during a slow failover of the quota's shard.
+
+**An estimate raised allowances.** After a rename of 3,000 entries between two shards, one shard finishes its count before the other, and the sum lacks or repeats them.
+Polls now carry no share for 0.7 s after a sum has an estimate or a transfer, and a shard raises no allowance while its own usage is an estimate. Withholding the share for longer
+would keep allowances from shrinking under steady renames. The tester's timing no longer failed, nor did 24 delays of the silence: the phase of the rename in the poll
+interval decides. Of 150 pairs of phase and delay, 30 failed before the fix and none after it.
+
 ## What remains
 
 - A share is at least two entries, so a nearly full quota can be exceeded by two entries for each shard. With a share of 0, a shard would refuse on the old usage of others alone
   (`OutdatedUsageOfOtherShardsRefusesNothing`).
-- A shard needs about 3.5 s to notice the silence. After that it checks its ceiling four times a second; before this change it did so every 3 s.
+- A shard ignores its ceiling for up to 1.5 s of silence, and then checks it four times a second.
+- A directory from outside lowers no other shard's allowance: just before the silence, after a rename out and back, or from the trash. To refuse it, the destination would need the
+  silence in its replicated state, and the size of a directory that may span shards. That would not cover the first case.
+- A replacement across shards leaves the freed allowance on the destination's shard, so the source is refused at a constant usage; release 0.2.0 accepted that loop.
+  The transaction would have to move the replaced file's ceiling back. `QuotaCeilingKnownIssueTest` has the expected failures of this item and the previous one.
 - If a shard is cut off while the quota's shard runs, the others can use the whole headroom, and it can use its share too.
 
 **Tests.** `quota_ceiling_test.cc`, and `SilentQuotaOwnerTest.SumOfAllShardsStopsAtTheLimit`, which was expected to fail.

@@ -233,11 +233,13 @@ bool QuotaAggregator::SumReplies(TimePoint now) {
   latest_usage_ = transferred_usage_ = {};
   has_transfers_ = false;
   bool is_complete = true;
+  bool has_estimate = false;
   for (const auto& [shard, member] : members_) {
     if (member.reply.partition_count() == 0) continue;
     latest_usage_ += Usage::FromProto(member.reply.usage());
     transferred_usage_ += Usage::FromProto(member.reply.transferred_usage());
     is_complete &= member.reply.is_exact() && member.replied_round == round_;
+    has_estimate |= !member.reply.is_exact() && member.replied_round == round_;
     has_transfers_ |= member.has_transfers && member.replied_round == round_;
     missing_checksum_ -= member.reply.tiling_checksum();
   }
@@ -246,10 +248,12 @@ bool QuotaAggregator::SumReplies(TimePoint now) {
   if (has_new_gap) search_interval_ = kMinSearchInterval;
   // One more round tells whether a partition only moved between two replies.
   if (previous_checksum == 0) first_search_round_ = round_ + 2;
-  if (!gap_start_time_) gap_start_time_ = now;
-  has_share_ = missing_checksum_ == 0 || now - *gap_start_time_ >= kConfirmationDelay;
+  // A sum that omits entries would give too large a share.
+  const bool has_gap = missing_checksum_ != 0 || has_estimate || has_transfers_;
+  if (!gap_start_time_ || (has_new_gap && previous_checksum == 0)) gap_start_time_ = now;
+  has_share_ = !has_gap || now - *gap_start_time_ >= kConfirmationDelay;
+  if (!has_gap) gap_start_time_.reset();
   if (missing_checksum_ == 0) {
-    gap_start_time_.reset();
     restriction_missing_checksum_ = 0;
     for (auto& [shard, member] : members_) {
       member.base_checksum = member.reply.tiling_checksum();

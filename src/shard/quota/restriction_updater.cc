@@ -12,6 +12,17 @@ namespace {
 // With fewer, a shard that has added one file could not replace it through a temporary file.
 constexpr int64_t kMinShareEntryCount = 2;
 
+// After this long without a poll or an answer, the ceiling applies although a query is pending.
+constexpr Duration kCeilingEnforcementDelay = RestrictionUpdater::kMaxPollInterval + 250ms;
+
+bool HasEstimatedUsage(const PartitionTable& partitions, const std::string& path) {
+  bool is_found = false;
+  partitions.VisitBelow(path, [&](const Partition& partition) {
+    is_found |= partition.quota && !partition.quota->is_exact();
+  });
+  return is_found;
+}
+
 Usage GetShare(const pb::QuotaRestriction& answer) {
   Usage share = Usage::FromProto(answer.share());
   share.entry_count = std::max(share.entry_count, kMinShareEntryCount);
@@ -114,7 +125,9 @@ void RestrictionUpdater::QuerySilentQuotas() {
       commands_.Run(MakeRestrictionCommand(context_.state.name_space.partitions(), path), nullptr);
       continue;
     }
-    if (contact->second.has_timed_out) LogEstimate(path);
+    const bool is_overdue = context_.state.feature_version >= kQuotaCeilingFeatureVersion &&
+                            now - contact->second.time >= kCeilingEnforcementDelay;
+    if (contact->second.has_timed_out || is_overdue) LogEstimate(path);
     if (is_silent(*contact)) QueryOwner(path);
   }
   std::erase_if(contacts_, is_silent);
@@ -136,6 +149,8 @@ RestrictionUpdater::Allowance RestrictionUpdater::ClassifyAllowance(
   if (sum.ceiling_count < sum.partition_count || has_limited_excess(sum.GetAllowance() - share)) {
     return Allowance::kTooLarge;
   }
+  // An estimate may include entries that have left. The count would turn them into allowance.
+  if (HasEstimatedUsage(context_.state.name_space.partitions(), path)) return Allowance::kAdequate;
   return has_limited_excess(share / 2 - sum.GetAllowance()) ? Allowance::kTooSmall
                                                             : Allowance::kAdequate;
 }

@@ -1,6 +1,7 @@
 // A quota holds while the shard that stores it is silent.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
 
@@ -172,6 +173,80 @@ TEST_F(QuotaCeilingTest, WritesFarBelowTheLimitLogNoCeiling) {
   ASSERT_TRUE(expected.has_ceiling());
   ASSERT_EQ(Grow("/team/a", 20, /*size=*/1), 20);
   EXPECT_EQ(get_restriction().SerializeAsString(), expected.SerializeAsString());
+}
+
+TEST_F(QuotaCeilingTest, FastWriterIsRefusedWithinTwoSecondsOfTheSilence) {
+  FillAndSetQuota(0);
+  SilenceQuotas();
+  test_.CreateFiles("/team/a", kAllowance);
+  test_.simulator().RunFor(1700ms);
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/team/a/excess")), kUnavailable);
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/team/b/allowed")), kOk);
+}
+
+// The parameter is the delay of the rename in milliseconds. The values span one poll interval.
+class QuotaCeilingDelayTest : public QuotaCeilingTest, public testing::WithParamInterface<int> {};
+
+TEST_P(QuotaCeilingDelayTest, EstimateAfterALargeRenameRaisesNoAllowance) {
+  FillAndSetQuota(3000);
+  test_.simulator().RunFor(GetParam() * 1ms);
+  ASSERT_EQ(test_.Wait(test_.StartRename("/team/a/nested", "/team/b/nested")), kOk);
+  test_.simulator().RunFor(160ms);
+  SilenceQuotas();
+  const int count = Grow("/team/a");
+  EXPECT_LE(count + Grow("/team/b"), kHeadroom);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, QuotaCeilingDelayTest, testing::Range(0, 250, 25));
+
+// Expected failures, for the known issues in docs/quotas.md.
+class QuotaCeilingKnownIssueTest : public QuotaCeilingTest {
+ protected:
+  void ExpectGrowthBeyondHeadroom() {
+    int count = Grow("/team/a");
+    count += Grow("/team/b");
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(count, kHeadroom), "kHeadroom");
+  }
+};
+
+TEST_F(QuotaCeilingKnownIssueTest, DirectoryFromOutsideLowersAllAllowances) {
+  test_.MkdirOnShard("/outside", 4);
+  test_.Mkdir("/outside/tree");
+  test_.CreateFiles("/outside/tree", 600);
+  SetQuota("/team", {.entry_count = 604 + kHeadroom});
+  ASSERT_EQ(test_.Wait(test_.StartRename("/outside/tree", "/team/tree")), kOk);
+  SilenceQuotas();
+  ExpectGrowthBeyondHeadroom();
+}
+
+TEST_F(QuotaCeilingKnownIssueTest, RenameOutAndBackAddsNoAllowance) {
+  test_.MkdirOnShard("/outside", 4);
+  FillAndSetQuota(100);
+  SilenceQuotas();
+  ASSERT_EQ(test_.Wait(test_.StartRename("/team/a/nested", "/outside/tree")), kOk);
+  ASSERT_EQ(test_.Wait(test_.StartRename("/outside/tree", "/team/b/tree")), kOk);
+  ExpectGrowthBeyondHeadroom();
+}
+
+TEST_F(QuotaCeilingKnownIssueTest, RestoreFromTheTrashLowersAllAllowances) {
+  FillAndSetQuota(200);
+  Migrate("/team/a/nested", 4);
+  ASSERT_EQ(test_.Wait(test_.StartTrashTree("/team/a/nested")), kOk);
+  test_.simulator().RunFor(10s);
+  SilenceQuotas();
+  ASSERT_EQ(test_.Wait(test_.StartRestore(test_.ListTrash()[0].id)), kOk);
+  ExpectGrowthBeyondHeadroom();
+}
+
+TEST_F(QuotaCeilingKnownIssueTest, ReplacementOnAnotherShardReturnsTheAllowance) {
+  FillAndSetQuota(0);
+  SilenceQuotas();
+  for (int index = 0; index < kAllowance; ++index) {
+    ASSERT_EQ(test_.Wait(test_.StartCreate("/team/a/tmp")), kOk);
+    ASSERT_EQ(test_.Wait(test_.StartRename("/team/a/tmp", "/team/b/final", true)), kOk);
+  }
+  const int count = Grow("/team/a", 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, 1), "count");
 }
 
 // The parameter is the number of old files. Apply counts only a small directory.
