@@ -24,7 +24,7 @@ replaced what `mv`, an append or another process had published since, and recrea
   It finalizes only `io` wrappers, because an inherited object's finalizer could damage the parent's files.
 - Thread pools refuse work at the exit, and asyncio resolves names in one. fsspec's loop now gets an inline executor then. Only a mock store was tested.
 - A warning to a `sys.stderr` that was itself a stored writer ended the loop over the writers.
-- `sys.exit(0)` and `GeneratorExit` end the blocks of successful programs, but also follow a signal or a consumer's error. Such a block counts as unclosed, so the former file stays recoverable.
+- `sys.exit(0)` and `GeneratorExit` end the blocks of successful programs, but also follow a signal or a consumer's error. We first counted such a block as unclosed. That was wrong: with a SIGTERM handler that calls `sys.exit(0)`, a tester's `put_file` replaced a good file with 4 MiB of 30 MB. Such a block stores nothing, as in 0.2.0.
 
 **Open.** The trash copy and the sibling both need a new entry, which a quota or a grant can refuse. The object is then kept and named; the fix is an operation that replaces and trashes on the server.
 A failed `TarFile` block makes no call on its file, so it looks like a success. A signal loses flushed bytes, because `flush` stores nothing.

@@ -20,7 +20,6 @@ from types import CodeType, FrameType
 from fsspec.core import OpenFile
 
 from ridgeway import _native
-from ridgeway._errors import is_early_exit
 
 # The context managers of these packages close their file however the block has ended.
 _WRAPPER_PACKAGES = {"codecs", "contextlib", "fsspec", "pandas", "pyarrow", "torch"}
@@ -112,8 +111,8 @@ def is_called_by_wrapper() -> bool:
 def is_called_by_failed_wrapper_block() -> bool:
     """True if the caller is a library's wrapper or encoder that ends its failed `with` block."""
     for frame in _walk_callers():
-        if (error := _find_block_exception(frame)) is not None:
-            return not is_early_exit(error)
+        if _find_block_exception(frame) is not None:
+            return True
         if _get_package(frame) not in (*_WRAPPER_PACKAGES, *_ENCODER_PACKAGES, "ridgeway"):
             break
     return False

@@ -51,9 +51,3 @@ def is_refusal(error: BaseException) -> bool:
     The type does not prove that: a signal handler can raise any exception from a waiting call.
     """
     return hasattr(error, "_is_refusal")
-
-
-def is_early_exit(error: object) -> bool:
-    """True for the exceptions that end a `with` block of a successful program."""
-    return (isinstance(error, GeneratorExit)
-            or (isinstance(error, SystemExit) and error.code in (None, 0)))

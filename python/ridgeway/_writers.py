@@ -29,7 +29,7 @@ from ridgeway._call_stack import (find_wrapper_exception, is_below_finalizer,
                                   is_called_by_zip_member_close, list_block_exceptions,
                                   list_call_sites, list_fsspec_callers, list_wrapper_exits)
 from ridgeway._contents import Contents
-from ridgeway._errors import is_early_exit, is_refusal
+from ridgeway._errors import is_refusal
 from ridgeway._finalizers import call_after_other_finalizers
 from ridgeway._new_object import NewObject
 from ridgeway._replaced_files import copy_to_trash
@@ -140,13 +140,11 @@ class FileWriter(io.BufferedIOBase):
         self._is_in_block = True
         return super().__enter__()
 
-    def __exit__(self, exception_type: object, error: object = None, *details: object) -> None:
-        if exception_type is None:
-            self._finish()
-        elif is_early_exit(error) and self.is_pending() and not self._has_failed():
-            self._finish_unclosed()
-        else:
-            self.discard()
+    def __exit__(self, exception_type: object, *details: object) -> None:
+        if exception_type is GeneratorExit and not self.closed:  # The program sees no exception.
+            warnings.warn(f"{self.path!r} was not written, because its generator was closed",
+                          RuntimeWarning)
+        self._finish() if exception_type is None else self.discard()
 
     def __del__(self) -> None:
         # In a cycle, the finalizer of an owner that closes this file may run after this one.
@@ -514,12 +512,10 @@ class TextWriter(io.TextIOWrapper):
         self._writer.__enter__()
         return self
 
-    def __exit__(self, exception_type: object, error: object = None, *details: object) -> None:
-        if is_early_exit(error) and self._has_last_write_failed:
-            self._writer.has_last_write_failed = True
-        elif (exception_type is None or is_early_exit(error)) and not self.closed:
+    def __exit__(self, exception_type: object, *details: object) -> None:
+        if exception_type is None and not self.closed:
             self.flush()
-        self._writer.__exit__(exception_type, error)
+        self._writer.__exit__(exception_type)
 
     def __del__(self) -> None:
         """Unlike the base class's finalizer, leaves the FileWriter to its own."""

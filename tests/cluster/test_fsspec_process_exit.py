@@ -1,13 +1,12 @@
 """Each way in which a successful process ends stores its unclosed writers."""
 
-import gzip
 import re
 
 import pytest
 
 import ridgeway
 from test_fsspec_writer_owners import run_program
-from test_fsspec_writers import file_system, path, restore_replaced_files
+from test_fsspec_writers import file_system, path
 
 __all__ = ["file_system", "path"]  # Fixtures.
 
@@ -68,23 +67,18 @@ file.write("new")
     assert file_system.cat(f"{path}*") == {path: b"log", f"{path}2": b"new"}
 
 
-@pytest.mark.parametrize("error, is_stored", [
-    (SystemExit(), True), (SystemExit(0), True), (GeneratorExit(), True), (SystemExit(1), False)])
+@pytest.mark.parametrize("error", [SystemExit(), SystemExit(0), GeneratorExit(), SystemExit(1)])
 @pytest.mark.parametrize("block", [
     "file_system.open(path, 'w', compression='gzip')",
     "fsspec.core.OpenFile(file_system, path, 'w', compression='gzip')",
     "io.TextIOWrapper(file_system.open(path, 'wb', compression='gzip'))",
     "file_system.open(path, 'wb', compression='gzip') as raw, io.TextIOWrapper(raw)",
     "file_system.open(path, 'wb') as raw, gzip.open(raw, 'wt')"])
-def test_early_exit_of_a_block_is_no_failure(file_system, path, block, error, is_stored):
+def test_early_exit_of_a_block_keeps_the_former_file(file_system, path, block, error):
     with pytest.raises(type(error)):
         exec(f"import fsspec, gzip, io\nwith {block} as file: file.write('new'); raise error",
              {"file_system": file_system, "path": path, "error": error})
-    if is_stored:
-        assert gzip.decompress(file_system.cat(path)) == b"new"
-        assert restore_replaced_files(file_system, path) == [b"old"]
-    else:
-        assert file_system.cat(path) == b"old"
+    assert file_system.cat(path) == b"old"
 
 
 def overwrite_under_full_quota(file_system, directory, path):
