@@ -32,7 +32,7 @@ std::string PathGenerator::SelectDirectory() {
 }
 
 std::string PathGenerator::SelectSubdirectory() {
-  const std::string path = SelectDirectory();
+  std::string path = SelectDirectory();
   if (!IsRootPath(GetParentPath(path)) || random_.GenerateBool(0.02)) return path;
   return fmt::format("{}/d{}", path, random_.GenerateBelow(kDirectoryNameCount));
 }

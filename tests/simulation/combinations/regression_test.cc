@@ -23,9 +23,17 @@ TEST(CombinationRegressionTest, RestoreOntoAnotherFileLeaksNoObject) {
     RunSuccessfully(world, actor, "garbage enable --delay 3600");
     World::AwaitCall(actor, replace_file);
     RunSuccessfully(world, actor, "backup " + backup);
-    World::AwaitCall(actor, replace_file);
+    World::AwaitCall(actor, [&](const auto& done) { world.clients().Delete("/file", done); });
+    // The restore suspends the delivery after it has found the path free.
+    world.StartActor([&](Actor& writer) {
+      while (world.observer().shards().at(kFirstShard).garbage.suspensions().empty() &&
+             !world.has_failed()) {
+        writer.Sleep(100us);
+      }
+      World::AwaitCall(writer, replace_file);
+    });
     EXPECT_TRUE(world.RunCommand(actor, "restore --merge --threads 1 " + backup)
-                    .HasError("already exists"));
+                    .HasError("already exists with size"));
   };
   EXPECT_EQ(RunCombination(1, {.required_features = {"garbage"}, .script = script}).failure, "");
 }

@@ -33,7 +33,7 @@ World::~World() {
 }
 
 // The thresholds are small, so that a run has snapshots, log truncation and replaced nodes.
-void World::CreateCluster(std::function<void(size_t index, NodeOptions&)> configure_node) {
+void World::CreateCluster(const std::function<void(size_t index, NodeOptions&)>& configure_node) {
   Random& random = simulator_.GetRandom();
   const size_t node_count = random.GenerateBetween(random.GenerateBool(0.5) ? 3 : 5, 6);
   const uint32_t replica_count = node_count >= 5 && random.GenerateBool(0.08) ? 5 : 3;

@@ -39,7 +39,7 @@ class World {
   World(uint64_t seed, bool prints_trace);
   ~World();
 
-  void CreateCluster(std::function<void(size_t index, NodeOptions&)> configure_node);
+  void CreateCluster(const std::function<void(size_t index, NodeOptions&)>& configure_node);
 
   Simulator& simulator() { return simulator_; }
   SimulatedCluster& cluster() { return *cluster_; }
