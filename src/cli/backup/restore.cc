@@ -9,11 +9,14 @@
 #include "cli/backup/restore_source.h"
 #include "cli/backup/restored_locations.h"
 #include "cli/backup/trash_staging.h"
+#include "cli/cut/cut_retry.h"
+#include "cli/garbage/live_locations.h"
 #include "cli/garbage/restore_guard.h"
 #include "cli/garbage/shared_locations.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
 #include "protocol/frame.h"
+#include "shard/recovery/suspension.h"
 
 namespace ridgeway {
 namespace {
@@ -189,6 +192,40 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
   return skipped_entry_status;
 }
 
+Status CheckRestoredOwnersAreUnique(Session& session, const RestoredLocations& locations) {
+  const auto walk_owners = [&](OwnerVisitor visit_owner) {
+    std::vector<Location> restored;
+    return WalkOwners(session, [&](std::string_view directory, std::string_view name,
+                                   std::span<const Location> file_locations) {
+      restored.clear();
+      for (const Location& location : file_locations) {
+        if (locations.IsRestored(location)) restored.push_back(location);
+      }
+      return visit_owner(directory, name, restored);
+    });
+  };
+  return RetryIfReplicasMove(session, [&]() -> Status {
+    RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocations(walk_owners));
+    return CheckNoLocationIsShared(
+        shared, "a concurrent restore or client has created copies; keep one file of each");
+  });
+}
+
+// Concurrent restores can each search for owners before the other creates its files. The one that
+// finishes last finds both copies here.
+Status SuspendUnlessOwnersAreUnique(Session& session, const RestoredLocations& locations) {
+  const Status status = CheckRestoredOwnersAreUnique(session, locations);
+  if (status.ok()) return {};
+  const Status suspension = SuspendGarbageDelivery(session, kSharingSuspension);
+  PrintMessage(
+      suspension.ok()
+          ? fmt::format("warning: no garbage is delivered until 'ridgeway garbage resume {}'",
+                        kSharingSuspension)
+          : "warning: cannot suspend the delivery of garbage; stop the collectors: " +
+                suspension.message());
+  return AddContext("the final search for shared locations failed", status);
+}
+
 Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backup,
                                      const pb::BackupMetadata& metadata,
                                      const RestoreRequest& request, RestoreScope scope) {
@@ -245,10 +282,16 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
         CreateEntries(session, backup, scope, trash, locations, request.import, outcomes));
   };
   const auto create_files = [&] {
-    return guard.CreateFiles(
+    Status status = guard.CreateFiles(
         scope.path, [&](const Location& location) { return locations.IsRestored(location); },
         restore_entries, [&](const Location& location) { return locations.IsCreated(location); },
         outcomes);
+    // With `adds_owners`, GuardSharedLocations suspends the delivery and searches.
+    if (!guard.may_deliver() || adds_owners || locations.empty()) return status;
+    Status sharing = SuspendUnlessOwnersAreUnique(session, locations);
+    if (status.ok()) return sharing;
+    if (!sharing.ok()) PrintMessage(sharing.ToString());
+    return status;
   };
   RIDGEWAY_RETURN_IF_ERROR(guard.GuardSharedLocations(scope.path + '\0' + scope.destination,
                                                       adds_owners, create_files, outcomes));
