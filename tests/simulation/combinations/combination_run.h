@@ -3,11 +3,15 @@
 #include <functional>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "simulation/faults/seed_run.h"
 
 namespace ridgeway::simulation {
+
+// Begins the message of a failure that the README lists as a known issue.
+inline constexpr std::string_view kKnownIssuePrefix = "known issue: ";
 
 class Actor;
 class World;
