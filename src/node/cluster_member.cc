@@ -57,6 +57,7 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
             std::string address = reporter_.IsControllerReachable()
                                       ? node.address()
                                       : messenger_.GetCurrentAddress(node);
+            if (node.up()) return address;  // It reports to the controller of this history.
             const Result<Address> parsed = Address::Parse(address);
             if (parsed.ok() && fork_detector_.IsConflictingPeer(*parsed)) address.clear();
             return address;
@@ -201,12 +202,6 @@ void ClusterMember::HandleClientFrame(GroupId destination, const ClientOrigin& o
 
 void ClusterMember::OnMessage(PeerChannel channel, NodeId sender, const Address& sender_address,
                               std::string_view body) {
-  // Calls and reports must stay within one history. Raft compares the logs of each group itself.
-  const bool is_from_other_history = fork_detector_.IsConflictingPeer(sender_address);
-  if (is_from_other_history && channel != PeerChannel::kRaft && channel != PeerChannel::kLineage &&
-      channel != PeerChannel::kNode) {
-    return;
-  }
   switch (channel) {
     case PeerChannel::kRaft:
       return replicas_.host().HandleMessage(sender, body);
@@ -227,28 +222,10 @@ void ClusterMember::OnMessage(PeerChannel channel, NodeId sender, const Address&
     case PeerChannel::kNode: {
       pb::NodeMessage message;
       if (!message.ParseFromArray(body.data(), body.size())) return;
-      if (sender == kNoNode) {
-        if (message.has_join_request()) RelayJoinRequest(sender_address, message.join_request());
-      } else if (!HandleIdentityMessage(sender, message) && !is_from_other_history) {
-        HandleNodeMessage(sender, message);
-      }
+      if (sender != kNoNode) return HandleNodeMessage(sender, message);
+      if (message.has_join_request()) RelayJoinRequest(sender_address, message.join_request());
     }
   }
-}
-
-bool ClusterMember::HandleIdentityMessage(NodeId sender, const pb::NodeMessage& message) {
-  if (message.has_revocation_notice()) {
-    ExitAsRevoked();
-  } else if (message.has_address_conflict()) {
-    duplicate_detector_.HandleConflict(sender, message.address_conflict());
-  } else if (message.has_duplicate_probe()) {
-    duplicate_detector_.HandleProbe(sender, message.duplicate_probe());
-  } else if (message.has_duplicate_probe_reply()) {
-    duplicate_detector_.HandleProbeReply(sender, message);
-  } else {
-    return false;
-  }
-  return true;
 }
 
 void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& message) {
@@ -281,6 +258,14 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
     clock_.HandleQuery(sender, message.clock_query());
   } else if (message.has_clock_answer()) {
     clock_.HandleAnswer(sender, message.clock_answer());
+  } else if (message.has_revocation_notice()) {
+    ExitAsRevoked();
+  } else if (message.has_address_conflict()) {
+    duplicate_detector_.HandleConflict(sender, message.address_conflict());
+  } else if (message.has_duplicate_probe()) {
+    duplicate_detector_.HandleProbe(sender, message.duplicate_probe());
+  } else if (message.has_duplicate_probe_reply()) {
+    duplicate_detector_.HandleProbeReply(sender, message);
   } else if (message.has_digest_query()) {
     scrubber_->comparer().HandleQuery(sender, message.digest_query());
   } else if (message.has_digest_answer()) {

@@ -65,8 +65,6 @@ class ClusterMember final : private PeerMessenger::Handler {
   void OnJoinTokenMismatch(const Address& sender_address) override {
     fork_detector_.QueryPeer(sender_address);
   }
-  // Returns false if `message` is not about a revoked or duplicate node id.
-  bool HandleIdentityMessage(NodeId sender, const pb::NodeMessage& message);
   void HandleNodeMessage(NodeId sender, const pb::NodeMessage& message);
   void HandleRelayedMessage(const pb::RelayedMessage& message);
   void RequestLeaderTransfer(GroupId group, NodeId leader, NodeId target, bool is_direct);

@@ -47,6 +47,7 @@ class StatusBuilder {
   StatusBuilder(const ClusterMap& map, const std::vector<pb::NodeReport>& reports) : map_(map) {
     for (const pb::NodeReport& report : reports) node_reports_[report.node()] = &report;
     for (const pb::NodeReport& report : reports) {
+      if (IsFromOtherHistory(report)) continue;
       for (const pb::GroupReport& group : report.groups()) {
         // Without the index, the reporter may merely have a later map.
         if (group.term_start_index() != 0 &&
@@ -87,6 +88,17 @@ class StatusBuilder {
     uint32_t leader_count = 0;
     bool has_any_replica = false;  // The controller's counts too.
   };
+
+  // The controller's leader lists itself if its own copy of the map is from another history.
+  bool IsFromOtherHistory(const pb::NodeReport& report) const {
+    if (report.conflicting_map_addresses().empty()) return false;
+    const pb::GroupReport* controller = FindRecordedLeaderReport(kControllerGroup);
+    if (controller == nullptr) return false;
+    const pb::NodeReport* leader = FindReport(node_reports_, controller->observation().leader());
+    return leader != nullptr &&
+           std::ranges::count(leader->conflicting_map_addresses(), report.address()) > 0 &&
+           std::ranges::count(leader->conflicting_map_addresses(), leader->address()) == 0;
+  }
 
   const pb::GroupReport* FindRecordedLeaderReport(GroupId id) const {
     const pb::GroupRecord* record = map_.FindGroup(id);
