@@ -16,9 +16,8 @@ class CombinationRangeTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(CombinationRangeTest, KeepsEveryPromise) {
   for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
-    const std::string failure = RunCombination(seed).failure;
-    EXPECT_TRUE(failure.empty() || failure.starts_with(kKnownIssuePrefix))
-        << failure << "\nridgeway-simulate-combinations --trace --seeds 1 --first-seed " << seed;
+    EXPECT_EQ(RunCombination(seed).failure, "")
+        << "ridgeway-simulate-combinations --trace --seeds 1 --first-seed " << seed;
   }
 }
 
