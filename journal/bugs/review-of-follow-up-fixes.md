@@ -30,4 +30,4 @@ These were read, not run.
 | `test_procedure_errors.py`, `RandomRollbackTest`, `DuplicateNodeTest`, `RestoreOntoAnotherFileLeaksNoObject` | Stricter |
 | `test_fsspec_unclosed_writers.py` | Follows the new rule, and still requires both writers' bytes |
 | `ForkedClusterTest`, `MapLineageTest`, `test_copied_cluster.py` | Follow the weaker promise that the operator stops a fork. No node may exit, but the client now has only intact seeds |
-| `CombinationRangeTest.KeepsEveryPromise` | **Weaker.** It accepts every wrong quota refusal near a migration, so it would hide a second bug of that kind |
+| `CombinationRangeTest.KeepsEveryPromise` | **Weaker.** It accepts every wrong quota refusal near a migration, so it would hide a second bug of that kind. 8daa9a0c restored the strict check |

@@ -27,8 +27,10 @@ def remove_nodes_and_start_others(cluster: LocalCluster, node_numbers: list[int]
     for number in node_numbers:
         directory = cluster.get_node_directory(number)
         directory.rename(directory.with_suffix(".lost"))
-    cluster.run("cluster", "start", "--directory", cluster.directory, "--timeout", 2,
-                expected_status=1)
+    # A survivor that took the leadership from a stopping node leads until its next quorum check.
+    wait_until(lambda: cluster.run("cluster", "start", "--directory", cluster.directory,
+                                   "--timeout", 2, expected_status=None).returncode == 1,
+               "`cluster start` reports the lost majority")
 
 
 @contextmanager

@@ -77,7 +77,7 @@ class Copies final : public Feature {
   }
 
   void RemoveOriginal(Actor& actor, const std::string& path, bool is_file) {
-    World::AwaitCall(actor, [&](auto done) {
+    World::AwaitCall(actor, [&](const auto& done) {
       is_file ? world_.clients().Delete(path, done)
               : world_.clients().RemoveTree(path, /*is_permanent=*/true, done);
     });
