@@ -6,9 +6,17 @@ source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 
 mkdir -p build
 stage_directory=$(mktemp -d "$PWD/build/stages-XXXXXX")
-touch "$stage_directory/results"
+touch "$stage_directory"/{results,failures}
 declare -A job_pids
-trap 'cat "$stage_directory/results"; echo "Total: $SECONDS s"; rm -r "$stage_directory"' EXIT
+job_log_path=
+
+print_summary() {
+  cat "$stage_directory/results"
+  echo "Total: $SECONDS s"
+  cat "$stage_directory/failures"
+  rm -r "$stage_directory"
+}
+trap print_summary EXIT
 
 # Usage: record_result NAME EXIT_STATUS DURATION_S
 record_result() {
@@ -31,6 +39,10 @@ run_stage() {
   status=$?
   set -e
   record_result "$1" "$status" $((SECONDS - start_s))
+  # The logs of other jobs can follow this one, so the summary repeats its last lines.
+  if ((status != 0)) && [[ -n $job_log_path ]]; then
+    { echo "== Failure of $1"; tail -n 12 "$job_log_path" | cut -c -300; } >>"$stage_directory/failures"
+  fi
 }
 
 exit_if_stage_failed() {
@@ -47,7 +59,7 @@ list_cores() {
 start_job() {
   (
     trap - INT QUIT # A background job ignores these signals, but tests send them to programs.
-    pid=$BASHPID cores=${2#--cores=}
+    pid=$BASHPID cores=${2#--cores=} job_log_path=$stage_directory/$1.log
     if [[ $2 == --idle ]]; then
       chrt --idle --pid 0 "$pid"
     else
