@@ -33,3 +33,20 @@ that the objects are no copies: none has the file's size, and their first 64 KiB
 Refusing every such read would have broken the concatenations that 0.2.0 documented.
 
 **Tests.** `test_fsspec_unclosed_writers.py` and `test_fsspec_layouts.py`. Four known issues of fsspec's caches and zip files were dropped, because `LocalFileSystem` has them too.
+
+## The last three cases
+
+**An overwrite under a full quota, or with a grant for one file, stored nothing,** where a closed writer succeeds. Only the trash copy needed new entries.
+
+| Option | Result |
+| --- | --- |
+| Replace the file without a copy, as a local file system does | An incomplete writer would destroy the only copy |
+| Keep the old locations after the new ones in the same entry | Programs that read locations as copies would return the former bytes |
+| Exempt the copy from quotas | It does not help a grant, and lets any writer exceed a limit |
+| **Keep the copied object without an entry, name it in the warning, and replace the file** | Chosen. One object lacks a file either way, but now it has the bytes that the program meant to replace |
+
+**A writer that `os._exit` or a signal ends loses its flushed bytes.** This stays, as a documented property. `flush` cannot publish: text wrappers, compressors and
+Arrow call it in the middle of a file and during a failed block, so each would replace a complete checkpoint with a prefix. Even for appends it would publish half a gzip member.
+Such a process has not ended successfully, and the former contents stay.
+
+**A failed `with tarfile.open(fileobj=...)` stores its partial archive.** `LocalFileSystem` does too, and we also keep the former file in the trash. It is no bug of ours.

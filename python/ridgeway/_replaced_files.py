@@ -3,43 +3,60 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import posixpath
 import secrets
 
 from fsspec.spec import AbstractBufferedFile
 
-from ridgeway import Client
+from ridgeway import Client, Entry
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._new_object import NewObject
 from ridgeway.object_store import ObjectStore
 
+# The service refuses a new entry with these errors, but may still accept an update.
+_NO_NEW_ENTRY_ERRNOS = (errno.EACCES, errno.EDQUOT, errno.ENOSPC)
 
-def copy_to_trash(client: Client, store: ObjectStore, path: str, contents: Contents) -> str:
-    """Returns the former path of a trashed directory that holds a copy of the file `path`.
+
+def preserve_file(client: Client, store: ObjectStore, path: str, contents: Contents) -> str:
+    """Copies the file `path`, and returns a description of where the copy is.
 
     The copy has its own object, because the replacement passes the old ones to the garbage queue.
     """
-    parent, name = posixpath.split(path)
-    directory = posixpath.join(parent, f".replaced-{secrets.token_hex(8)}")
     block_bytes = AbstractBufferedFile.DEFAULT_BLOCK_SIZE
     copy = NewObject(store)
     try:
         for offset in range(0, contents.entry.size, block_bytes):
             copy.write(contents.read_range(offset, offset + block_bytes))
         copy.complete_object()
-        client.mkdir(directory)
     except BaseException:
         copy.delete_object()
         raise
     try:
-        client.create(posixpath.join(directory, name), contents.entry.size, copy.locations,
-                      contents.entry.mtime_ns)
+        return f"in the trash, in {_create_trashed_file(client, path, contents.entry, copy)!r}"
     except OSError as error:
-        if is_refusal(error):
-            copy.delete_object()
+        if not is_refusal(error):
+            raise
+        if error.errno in _NO_NEW_ENTRY_ERRNOS:
+            return f"kept only in the objects {copy.locations} ({error})"
+        copy.delete_object()
+        raise
+
+
+def _create_trashed_file(client: Client, path: str, entry: Entry, copy: NewObject) -> str:
+    """Returns the former path of the trashed directory. After a refusal, no file has `copy`."""
+    parent, name = posixpath.split(path)
+    directory = posixpath.join(parent, f".replaced-{secrets.token_hex(8)}")
+    client.mkdir(directory)
+    try:
+        client.create(posixpath.join(directory, name), entry.size, copy.locations, entry.mtime_ns)
+    except OSError:
         with contextlib.suppress(OSError):
             client.remove_tree(directory, permanent=True)
         raise
-    client.remove_tree(directory)
+    try:
+        client.remove_tree(directory)
+    except OSError as error:
+        raise OSError(errno.EIO, "cannot move the copy to the trash", directory) from error
     return directory

@@ -32,7 +32,7 @@ from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._finalizers import call_after_other_finalizers
 from ridgeway._new_object import NewObject
-from ridgeway._replaced_files import copy_to_trash
+from ridgeway._replaced_files import preserve_file
 from ridgeway._unclosed_writers import open_writers
 from ridgeway._wrappers import create_open_file_error
 from ridgeway._write_order import WriteOrder
@@ -123,7 +123,7 @@ class FileWriter(io.BufferedIOBase):
         self._lock = threading.RLock()  # Orders writes, `close` and the end of a transaction.
         self._opening_thread = threading.current_thread()
         self.is_unclosed = False  # The program has left it to a finalizer or to the exit.
-        self._trashed_directory: str | None = None
+        self._former_file_description: str | None = None
         self.order = WriteOrder(self)
         self.order.file.writers[self] = None
         self._is_finished = False
@@ -173,9 +173,9 @@ class FileWriter(io.BufferedIOBase):
     def _finish_unclosed(self) -> None:
         self.is_unclosed = True
         self._finish()
-        if self._trashed_directory is not None:
+        if self._former_file_description is not None:
             warnings.warn(f"{self.path!r} was not closed, and is stored as it was; the former file "
-                          f"is in the trash, in {self._trashed_directory!r}", RuntimeWarning)
+                          f"is {self._former_file_description}", RuntimeWarning)
 
     def lock_for_exit(self, locks: contextlib.ExitStack) -> bool:
         """Returns False if the exit must not store this file. Otherwise `locks` gets its lock."""
@@ -430,7 +430,7 @@ class FileWriter(io.BufferedIOBase):
             return client.create(path, size, locations, replace=replace)
 
     def _store_unclosed_entry(self, locations: list[Location], version: int | None) -> Entry:
-        """Replaces only contents that this process knows, and that are in the trash."""
+        """Replaces only contents that this process knows, and that it has preserved."""
         path = self.order.file.path or self.path
         merged = NewObject(self.fs.object_store)
         is_entry_sent = False
@@ -447,8 +447,8 @@ class FileWriter(io.BufferedIOBase):
                 merged.complete_object()
                 size = merged.tell()
             if contents.entry.size:
-                self._trashed_directory = copy_to_trash(self.fs.client, self.fs.object_store,
-                                                        path, contents)
+                self._former_file_description = preserve_file(self.fs.client, self.fs.object_store,
+                                                              path, contents)
             is_entry_sent = True
             entry = self.fs.client.update(path, size, merged.locations or locations,
                                           if_version=contents.entry.version)

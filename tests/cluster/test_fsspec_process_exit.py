@@ -81,27 +81,34 @@ def test_early_exit_of_a_block_keeps_the_former_file(file_system, path, block, e
     assert file_system.cat(path) == b"old"
 
 
-def overwrite_under_full_quota(file_system, directory, path):
-    file_system.client.set_quota(directory, entries=1)
-    return run_program(file_system, path, "file_system.open(path, 'w').write('new')")
+def read_named_object(file_system, errors):
+    match = re.search(r"kept only in the objects \D*(\d+)\D+(\d+)", errors)
+    assert match, errors
+    return file_system.object_store.read_range(ridgeway.Location(*map(int, match.groups())), 0, 9)
+
+
+@pytest.mark.parametrize("limits", [{"entries": 1}, {"entries": 2}, {"bytes": 3}])
+def test_unclosed_overwrite_needs_no_free_quota(file_system, directory, path, limits):
+    file_system.client.set_quota(directory, **limits)
+    errors = run_program(file_system, path, "file_system.open(path, 'w').write('new')")
+    assert (file_system.ls(directory, detail=False), file_system.cat(path)) == ([path], b"new")
+    assert read_named_object(file_system, errors) == b"old"
+
+
+def test_unclosed_overwrite_needs_only_a_grant_for_the_file(cluster, file_system, path, tmp_path):
+    config_path = cluster.issue_config(tmp_path, "writer", "--write", path)
+    restricted = type(file_system)(config_path, object_store=tmp_path / "objects")
+    errors = run_program(restricted, path, "file_system.open(path, 'w').write('new')")
+    assert (file_system.cat(path), read_named_object(file_system, errors)) == (b"new", b"old")
 
 
 def test_error_names_the_object_that_a_quota_leaves_without_a_file(file_system, directory, path):
-    errors = overwrite_under_full_quota(file_system, directory, path)
-    match = re.search(r"kept only in the objects \D*(\d+)\D+(\d+)", errors)
-    assert match, errors
-    location = ridgeway.Location(*map(int, match.groups()))
-    assert file_system.object_store.read_range(location, 0, 3) == b"new"
+    file_system.client.set_quota(directory, entries=1)
+    errors = run_program(file_system, path + "2", "file_system.open(path, 'w').write('new')")
+    assert read_named_object(file_system, errors) == b"new"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trash copy needs new entries")
-def test_unclosed_overwrite_needs_no_free_quota(file_system, directory, path):
-    overwrite_under_full_quota(file_system, directory, path)
-    assert file_system.cat(path) == b"new"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="flush does not store a file")
-def test_terminated_worker_keeps_its_flushed_bytes(file_system, path):
+def test_terminated_worker_leaves_the_former_contents(file_system, path):
     run_program(file_system, path, """
 import multiprocessing, signal
 def write_file():
@@ -110,4 +117,4 @@ def write_file():
     signal.raise_signal(signal.SIGTERM)
 multiprocessing.get_context("fork").Process(target=write_file).start()
 """)
-    assert file_system.cat(path) == b"new\n"
+    assert file_system.cat(path) == b"old"

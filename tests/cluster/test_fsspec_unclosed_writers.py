@@ -110,12 +110,12 @@ def test_failure_stores_nothing(file_system, path, tmp_path, write_file):
     assert (file_system.cat(path), count_objects(tmp_path)) == (b"old", 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed TarFile makes no call")
-def test_failed_tarfile_block_stores_nothing(file_system, path):
+def test_failed_tarfile_block_leaves_the_former_file_in_the_trash(file_system, path):
+    """A failed TarFile neither closes nor notifies its `fileobj`."""
     with contextlib.suppress(KeyError):
         fail_in_block(tarfile.open(fileobj=file_system.open(path, "wb"), mode="w"))
     gc.collect()
-    assert file_system.cat(path) == b"old"
+    assert restore_replaced_files(file_system, path) == [b"old"]
 
 
 def test_write_that_tests_for_text_mode_is_no_failure(file_system, path):
