@@ -70,10 +70,7 @@ interval decides. Of 150 pairs of phase and delay, 30 failed before the fix and 
 - A share is at least two entries, so a nearly full quota can be exceeded by two entries for each shard. With a share of 0, a shard would refuse on the old usage of others alone
   (`OutdatedUsageOfOtherShardsRefusesNothing`).
 - A shard ignores its ceiling for up to 1.5 s of silence, and then checks it four times a second.
-- A directory from outside lowers no other shard's allowance: just before the silence, after a rename out and back, or from the trash. To refuse it, the destination would need the
-  silence in its replicated state, and the size of a directory that may span shards. That would not cover the first case.
-- A replacement across shards leaves the freed allowance on the destination's shard, so the source is refused at a constant usage; release 0.2.0 accepted that loop.
-  The transaction would have to move the replaced file's ceiling back. `QuotaCeilingKnownIssueTest` has the expected failures of this item and the previous one.
+- Growth of the last 2 s before the silence has lowered no other allowance. See [directories that enter a quota](quota-admits-directories-without-its-shard.md).
 - If a shard is cut off while the quota's shard runs, the others can use the whole headroom, and it can use its share too.
 
 **Tests.** `quota_ceiling_test.cc`, and `SilentQuotaOwnerTest.SumOfAllShardsStopsAtTheLimit`, which was expected to fail.

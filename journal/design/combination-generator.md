@@ -49,5 +49,4 @@ finding new ones.
 
 - [A restore leaked objects](../bugs/restore-onto-another-file-leaks.md), in 1 of the first 200 seeds.
 - [A recovery never completed](../bugs/recovered-controller-never-reports.md), in about 1 of 300.
-- **Open:** while partitions of a quota migrate, it can answer `quota_exceeded` for over 2 s after its usage has fallen, in 2 of 180 seeds. The cause is not confirmed; a sum that is an estimate
-  seems to end no restriction. The program fails with "known issue:". CI briefly accepted that case, and is strict again. Its seeds pass only because a later change shifted them; the bug is open. No script reproduces it yet.
+- [A quota stayed full while its partitions migrated](../bugs/quota-lags-during-migrations.md), in 2 of 180 seeds.

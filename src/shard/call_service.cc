@@ -277,6 +277,15 @@ void CallService::RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool n
     };
     return writes_.AdmitCommand(path, bytes, std::move(resume));
   }
+  if (const std::string quota_path = quotas_.admission().TryAdmit(command.prepare().destination());
+      !quota_path.empty()) {
+    auto resume = [this, request = std::move(request),
+                   respond = std::move(respond)](const pb::ShardReply* refusal) mutable {
+      if (refusal != nullptr) return respond(*refusal);
+      RouteCommand(std::move(request), /*needs_admission=*/false, std::move(respond));
+    };
+    return quotas_.admission().QueryOwner(quota_path, std::move(resume));
+  }
   if (const auto refusal = ReserveMemory(context_, *request)) return respond(*refusal);
   auto on_applied = [this, request = std::move(request),
                      respond = std::move(respond)](const pb::ShardReply& reply) mutable {
@@ -340,9 +349,12 @@ void CallService::Migrate(const pb::MigrateRequest& request, const pb::ChangeSta
   *command.mutable_stamp() = stamp;
   *command.mutable_begin_export() = request;
   command.mutable_begin_export()->set_purpose(pb::MigrateRequest::PLACEMENT);
-  commands_.Run(command, [this, respond = std::move(respond)](const pb::ShardReply& begun) mutable {
+  auto on_begun = [this, respond = std::move(respond)](const pb::ShardReply& begun) mutable {
     if (begun.id() == 0) return respond(ToAdminReply(begun));
     coordinator_.JoinMigration(begun.id(), ToAdminCallback(std::move(respond)));
+  };
+  quotas_.AdmitMigration(request, [this, command, on_begun = std::move(on_begun)]() mutable {
+    commands_.Run(command, std::move(on_begun));
   });
 }
 

@@ -1,4 +1,5 @@
 #include "base/path.h"
+#include "namespace/entered_quotas.h"
 #include "namespace/moved_entries.h"
 #include "namespace/nesting.h"
 #include "namespace/operations/write_executor.h"
@@ -60,7 +61,13 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
         !has_local_children ||
         (!from->HasBoundaryBelow(source_.path) &&
          (from == to || (from->outgoing.transaction == 0 && to->outgoing.transaction == 0)));
-    is_local = children_can_follow && !source_.is_delegated() && !destination_.is_delegated();
+    // Only a prepare can wait for the quota's shard. See DirectoryAdmission.
+    const bool needs_admission =
+        has_local_children &&
+        !ListEnteredRemoteQuotas(name_space_.partitions(), *to, request.path).empty() &&
+        !name_space_.store().IsEmpty({source_.entry.children_key});
+    is_local = children_can_follow && !needs_admission && !source_.is_delegated() &&
+               !destination_.is_delegated();
   }
   if (has_local_children && !environment.is_legacy) {
     if (!AdmitDirectoryRename(name_space_, source_, request.destination,

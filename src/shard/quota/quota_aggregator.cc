@@ -246,6 +246,7 @@ bool QuotaAggregator::SumReplies(TimePoint now) {
   VerifySum(is_complete && !has_transfers_ && missing_checksum_ == 0);
   const bool has_new_gap = missing_checksum_ != 0 && missing_checksum_ != previous_checksum;
   if (has_new_gap) search_interval_ = kMinSearchInterval;
+  if (previous_checksum == 0) incomplete_since_ = now;
   // One more round tells whether a partition only moved between two replies.
   if (previous_checksum == 0) first_search_round_ = round_ + 2;
   // A sum that omits entries would give too large a share.
@@ -282,6 +283,10 @@ void QuotaAggregator::VerifySum(bool is_consistent) {
 bool QuotaAggregator::UpdateRestriction(TimePoint now) {
   // A transfer that no reply shows yet can only have lowered the latest sum.
   pb::QuotaRestriction restriction = ComputeRestriction(limits_, latest_usage_);
+  const bool has_transient_gap =
+      missing_checksum_ != 0 && now - incomplete_since_ < kConfirmationDelay;
+  const bool agrees = HaveSameEffect(restriction, restriction_) && !has_transient_gap;
+  is_restriction_current_ = agrees && round_ >= restriction_round_;
   // A restriction that began without some partitions also ends without them.
   const bool lacks_counted_partition =
       missing_checksum_ != 0 && missing_checksum_ != restriction_missing_checksum_;
@@ -300,9 +305,16 @@ bool QuotaAggregator::UpdateRestriction(TimePoint now) {
     doubt_end_time_ = now + kConfirmationDelay;
   }
   needs_exact_sum_ = now < doubt_end_time_;
-  if (!HaveSameEffect(restriction, restriction_) && !IsRestrictionVerified(restriction)) {
+  const bool is_unchanged = HaveSameEffect(restriction, restriction_);
+  // Under steady migrations, such sums would otherwise restart the confirmation without end.
+  if (is_unchanged && !agrees && (has_transient_gap || (unverified_sum_ && !is_exact_))) {
+    return needs_exact_sum_ || unconfirmed_since_.has_value();
+  }
+  if (!is_unchanged && !IsRestrictionVerified(restriction)) {
     if (!unconfirmed_since_) unconfirmed_since_ = now;
-    if (now - *unconfirmed_since_ < kConfirmationDelay) return needs_exact_sum_ || unverified_sum_;
+    if (now - *unconfirmed_since_ < kConfirmationDelay || has_transient_gap) {
+      return needs_exact_sum_ || unverified_sum_;
+    }
     RIDGEWAY_COVER("quota.decides_by_estimate");
   }
   if (!IsRestrictive(restriction_)) restriction_missing_checksum_ = missing_checksum_;

@@ -20,7 +20,8 @@ namespace ridgeway {
 class QuotaAggregator {
  public:
   // An estimate, a skewed sum, or one that lacks or repeats a partition, must persist for this long
-  // before it changes the restriction. Each is normal for a moment.
+  // before it changes the restriction. Each is normal for a moment. A sum that lacks or repeats a
+  // partition for less time is no evidence against a change either.
   static constexpr Duration kConfirmationDelay = 700ms;
 
   // `shard` stores the quota, and has logged `restriction`.
@@ -72,6 +73,9 @@ class QuotaAggregator {
   // `first_round` or later and had the present restriction, of which no change is pending.
   bool IsSettledSince(uint64_t first_round) const;
 
+  // Returns true if the last sum agreed with the restriction, and its polls had that restriction.
+  bool IsRestrictionCurrent() const { return is_restriction_current_; }
+
  private:
   struct Member {
     pb::QuotaPollReply reply;
@@ -112,6 +116,7 @@ class QuotaAggregator {
   std::optional<TimePoint> unconfirmed_since_;
   TimePoint doubt_end_time_;  // Until then, an exact sum may change the restriction.
   bool needs_exact_sum_ = false;
+  bool is_restriction_current_ = false;
 
   std::map<ShardId, Member> members_;
   uint64_t round_ = 0;
@@ -124,6 +129,7 @@ class QuotaAggregator {
   bool is_exact_ = false;
   bool has_transfers_ = false;
   uint64_t missing_checksum_ = 0;           // 0 if the replies cover each partition once.
+  TimePoint incomplete_since_;              // If it is not 0: the time of the first such sum.
   uint64_t exact_round_ = 0;                // Of `usage_`.
   std::optional<RoundSum> unverified_sum_;  // The latest, if only a later round must confirm it.
 

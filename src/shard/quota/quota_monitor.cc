@@ -1,5 +1,6 @@
 #include "shard/quota/quota_monitor.h"
 
+#include "base/coverage.h"
 #include "base/injected_bug.h"
 #include "shard/state/quota_ceiling.h"
 
@@ -14,6 +15,11 @@ constexpr Duration kEarlyRoundDelay = 20ms;
 constexpr size_t kPollsPerSlice = 8;
 // Above this, no quota starts to search all shards.
 constexpr size_t kMaxPendingPollCount = 4096;
+
+bool NeedsPolls(const Partition& partition) {
+  return !HoldsWholeSubtree(partition) || !HasLimit(partition.quota->limits()) ||
+         IsRestrictive(GetRestriction(*partition.quota, partition.prefix));
+}
 
 pb::QuotaRestriction MakeRestriction(const ShardState& state, const QuotaAggregator& aggregator,
                                      const Partition& partition) {
@@ -69,13 +75,9 @@ pb::QuotaRestriction QuotaMonitor::GetRestriction(const Partition& partition) {
 }
 
 void QuotaMonitor::StartRounds() {
-  const auto needs_polls = [](const Partition& partition) {
-    return !HoldsWholeSubtree(partition) || !HasLimit(partition.quota->limits()) ||
-           IsRestrictive(ridgeway::GetRestriction(*partition.quota, partition.prefix));
-  };
   std::erase_if(quotas_, [&](const auto& item) {
     const Partition* partition = FindPartition(item.first);
-    if (partition != nullptr) return !needs_polls(*partition) && item.second->readers.empty();
+    if (partition != nullptr) return !NeedsPolls(*partition) && item.second->readers.empty();
     for (Reader& reader : std::exchange(item.second->readers, {})) {
       reader.respond(CommandResult::FromOutcome(pb::ShardReply::CONFLICT, "the quota moved").reply);
     }
@@ -83,7 +85,7 @@ void QuotaMonitor::StartRounds() {
   });
   context_.state.name_space.partitions().VisitBelow("/", [&](const Partition& partition) {
     if (!partition.HasQuotaLimits()) return;
-    if (!needs_polls(partition)) {
+    if (!NeedsPolls(partition)) {
       if (partition.quota->shard_usages().empty()) return;
       pb::ShardCommand removal;
       removal.mutable_quota()->mutable_shard_usages()->set_directory_id(partition.directory_id);
@@ -114,6 +116,19 @@ void QuotaMonitor::ReadQuota(const Partition& partition, ShardReplyCallback resp
   quota->readers.push_back({partition.prefix, partition.version, quota->aggregator.round() + 1,
                             context_.loop.Now(), std::move(respond)});
   HoldsWholeSubtree(partition) ? RequestRound(quota) : RequestEarlyRound(quota->directory_id);
+}
+
+void QuotaMonitor::WaitForRestriction(const Partition& partition, Task done) {
+  if (!NeedsPolls(partition)) return done();
+  const QuotaPointer& quota = TrackQuota(partition);
+  if (quota->aggregator.IsRestrictionCurrent()) return done();
+  RIDGEWAY_COVER("quota.migration_waits_for_restriction");
+  quota->readers.push_back(
+      {.path = partition.prefix,
+       .start_time = context_.loop.Now(),
+       .respond = [done = std::move(done)](const pb::ShardReply&) mutable { done(); },
+       .needs_usage = false});
+  RequestRound(quota);
 }
 
 pb::Quota QuotaMonitor::DescribeQuota(const Partition& partition) const {
@@ -201,6 +216,14 @@ void QuotaMonitor::EvaluateReplies(PolledQuota& quota) {
   for (Reader& reader : std::exchange(quota.readers, {})) {
     if (reader.path != partition->prefix) {
       reader.respond(CommandResult::FromOutcome(pb::ShardReply::CONFLICT, "the quota moved").reply);
+      continue;
+    }
+    if (!reader.needs_usage) {
+      if (quota.aggregator.IsRestrictionCurrent() || now >= reader.start_time + kPollTimeout) {
+        reader.respond({});
+      } else {
+        quota.readers.push_back(std::move(reader));
+      }
       continue;
     }
     // The directory may have had another path during the earlier rounds.

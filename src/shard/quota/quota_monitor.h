@@ -24,6 +24,10 @@ class QuotaMonitor {
   // has limits.
   void ReadQuota(const Partition& partition, ShardReplyCallback respond);
 
+  // Runs `done` when no change of the restriction is pending, or after a timeout. A migration of
+  // `partition`, which has limits, would discard the rounds that confirm the change.
+  void WaitForRestriction(const Partition& partition, Task done);
+
   // `partition` has limits.
   pb::QuotaRestriction GetRestriction(const Partition& partition);
 
@@ -37,6 +41,7 @@ class QuotaMonitor {
     uint64_t first_round = 0;
     TimePoint start_time;
     ShardReplyCallback respond;
+    bool needs_usage = true;  // Otherwise it is of WaitForRestriction.
   };
 
   struct PolledQuota {

@@ -83,6 +83,16 @@ void QuotaService::HandleCall(const pb::ShardRequest& request, ShardReplyCallbac
       }));
 }
 
+void QuotaService::AdmitMigration(const pb::MigrateRequest& request, Task done) {
+  const Partition* partition = context_.state.name_space.partitions().FindByDirectory(
+      request.directory_id(), request.first_hash());
+  if (partition == nullptr || !partition->HasQuotaLimits() || IsTrashPath(partition->prefix) ||
+      partition->outgoing.transaction != 0) {
+    return done();
+  }
+  monitor_.WaitForRestriction(*partition, std::move(done));
+}
+
 pb::ShardReply QuotaService::ListQuotas(const std::string& previous_path) const {
   pb::ShardReply reply;
   for (const Partition* partition :

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "shard/quota/directory_admission.h"
 #include "shard/quota/quota_monitor.h"
 #include "shard/quota/restriction_updater.h"
 #include "shard/quota/usage_reporter.h"
@@ -25,7 +26,11 @@ class QuotaService {
   // Requires IsQuotaCall.
   void HandleCall(const pb::ShardRequest& request, ShardReplyCallback respond);
 
+  // Runs `done` when `request` may begin. See QuotaMonitor::WaitForRestriction.
+  void AdmitMigration(const pb::MigrateRequest& request, Task done);
+
   UsageReporter& reporter() { return reporter_; }
+  DirectoryAdmission& admission() { return admission_; }
 
  private:
   void Tick();
@@ -44,6 +49,7 @@ class QuotaService {
   UsageCounter counter_;
   UsageReporter reporter_;
   RestrictionUpdater restrictions_;
+  DirectoryAdmission admission_{context_, restrictions_};
   QuotaMonitor monitor_;
   Timer timer_;
   CallbackGuard guard_;

@@ -15,14 +15,6 @@ constexpr int64_t kMinShareEntryCount = 2;
 // After this long without a poll or an answer, the ceiling applies although a query is pending.
 constexpr Duration kCeilingEnforcementDelay = RestrictionUpdater::kMaxPollInterval + 250ms;
 
-bool HasEstimatedUsage(const PartitionTable& partitions, const std::string& path) {
-  bool is_found = false;
-  partitions.VisitBelow(path, [&](const Partition& partition) {
-    is_found |= partition.quota && !partition.quota->is_exact();
-  });
-  return is_found;
-}
-
 Usage GetShare(const pb::QuotaRestriction& answer) {
   Usage share = Usage::FromProto(answer.share());
   share.entry_count = std::max(share.entry_count, kMinShareEntryCount);
@@ -36,13 +28,6 @@ void AddCeilingChange(const std::string& path, const pb::QuotaRestriction& answe
   change.set_path(path);
   const Usage share = GetShare(answer);
   (share - share / 4).CopyTo(*change.mutable_allowance());
-}
-
-pb::ShardRequest MakeQuery(const std::string& path) {
-  pb::ShardRequest request;
-  request.mutable_routed_quota()->set_path(path);
-  request.mutable_routed_quota()->set_reads_restriction(true);
-  return request;
 }
 
 // The command skips a partition that is renamed, split or migrated before it is applied.
@@ -74,6 +59,21 @@ bool ChangesRestriction(const PartitionTable& partitions, const std::string& pat
 }
 
 }  // namespace
+
+pb::ShardRequest MakeRestrictionQuery(const std::string& path) {
+  pb::ShardRequest request;
+  request.mutable_routed_quota()->set_path(path);
+  request.mutable_routed_quota()->set_reads_restriction(true);
+  return request;
+}
+
+bool RestrictionUpdater::IsOwnerSilent(const std::string& path) const {
+  const auto contact = contacts_.find(path);
+  if (contact == contacts_.end()) return false;
+  return contact->second.has_timed_out ||
+         (context_.state.feature_version >= kQuotaCeilingFeatureVersion &&
+          context_.loop.Now() - contact->second.time >= kCeilingEnforcementDelay);
+}
 
 void RestrictionUpdater::HandlePoll(const pb::QuotaPoll& poll, Task done) {
   QuotaContact& contact = contacts_[poll.path()];
@@ -125,12 +125,13 @@ void RestrictionUpdater::QuerySilentQuotas() {
       commands_.Run(MakeRestrictionCommand(context_.state.name_space.partitions(), path), nullptr);
       continue;
     }
-    const bool is_overdue = context_.state.feature_version >= kQuotaCeilingFeatureVersion &&
-                            now - contact->second.time >= kCeilingEnforcementDelay;
-    if (contact->second.has_timed_out || is_overdue) LogEstimate(path);
+    if (IsOwnerSilent(path)) LogEstimate(path);
     if (is_silent(*contact)) QueryOwner(path);
   }
-  std::erase_if(contacts_, is_silent);
+  // The contact of a partition that has left would be overdue when another one arrives.
+  std::erase_if(contacts_, [&](const auto& item) {
+    return is_silent(item) || (!item.second.is_updating && !restricted_paths.contains(item.first));
+  });
 }
 
 // The allowance is adequate if it cannot be changed. Without a ceiling, it is too large.
@@ -142,17 +143,14 @@ RestrictionUpdater::Allowance RestrictionUpdater::ClassifyAllowance(
   }
   const ShardQuota sum = SumShardQuota(context_.state, path);
   const Usage share = GetShare(answer);
-  const auto has_limited_excess = [&](const Usage& excess) {
-    return (answer.limits().has_entry_count() && excess.entry_count > 0) ||
-           (answer.limits().has_size_bytes() && excess.size_bytes > 0);
-  };
-  if (sum.ceiling_count < sum.partition_count || has_limited_excess(sum.GetAllowance() - share)) {
+  if (sum.ceiling_count < sum.partition_count ||
+      HasLimitedExcess(answer.limits(), sum.GetAllowance() - share)) {
     return Allowance::kTooLarge;
   }
   // An estimate may include entries that have left. The count would turn them into allowance.
-  if (HasEstimatedUsage(context_.state.name_space.partitions(), path)) return Allowance::kAdequate;
-  return has_limited_excess(share / 2 - sum.GetAllowance()) ? Allowance::kTooSmall
-                                                            : Allowance::kAdequate;
+  if (sum.has_estimate) return Allowance::kAdequate;
+  return HasLimitedExcess(answer.limits(), share / 2 - sum.GetAllowance()) ? Allowance::kTooSmall
+                                                                           : Allowance::kAdequate;
 }
 
 // No poll waits for this: a fast writer needs it at each poll, and a slow commit would then hide
@@ -167,7 +165,7 @@ void RestrictionUpdater::RenewAllowance(const std::string& path) {
     AddCeilingChange(path, answer, command);
     commands_.Run(command, finish);
   };
-  caller_.CallKeyOwner({path, 0}, MakeQuery(path), kQueryTimeout, std::move(on_reply));
+  caller_.CallKeyOwner({path, 0}, MakeRestrictionQuery(path), kQueryTimeout, std::move(on_reply));
 }
 
 // Omits the last known usage of the other shards, whose entries may since have moved here or gone.
@@ -198,8 +196,7 @@ void RestrictionUpdater::QueryOwner(const std::string& path) {
     pb::QuotaRestriction& restriction =
         *command.mutable_quota()->mutable_poll()->mutable_restriction();
     contacts_.at(path).has_timed_out = reply.timed_out();
-    // FAILED means that the path is no directory, and so has no quota.
-    if (reply.outcome() == pb::ShardReply::OK || reply.outcome() == pb::ShardReply::FAILED) {
+    if (IsRestrictionAnswer(reply)) {
       restriction = reply.quota().restriction();
       const bool changes_ceiling = ClassifyAllowance(path, restriction) != Allowance::kAdequate;
       if (changes_ceiling) AddCeilingChange(path, restriction, command);
@@ -211,7 +208,7 @@ void RestrictionUpdater::QueryOwner(const std::string& path) {
     if (reply.timed_out()) LogEstimate(path);
     FinishUpdate(path);
   };
-  caller_.CallKeyOwner({path, 0}, MakeQuery(path), kQueryTimeout, std::move(on_reply));
+  caller_.CallKeyOwner({path, 0}, MakeRestrictionQuery(path), kQueryTimeout, std::move(on_reply));
 }
 
 void RestrictionUpdater::LogRestriction(const pb::ShardCommand& command) {

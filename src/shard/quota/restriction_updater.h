@@ -8,6 +8,14 @@
 
 namespace ridgeway {
 
+// For the shard that stores the quota of `path`.
+pb::ShardRequest MakeRestrictionQuery(const std::string& path);
+
+// FAILED means that the path is no directory, and so has no quota.
+inline bool IsRestrictionAnswer(const pb::ShardReply& reply) {
+  return reply.outcome() == pb::ShardReply::OK || reply.outcome() == pb::ShardReply::FAILED;
+}
+
 // Keeps the restrictions of this shard's partitions equal to those of their quotas. It logs only
 // what the quota's present leader has answered, since a poll may be late or from a deposed leader.
 // It also keeps the shard's allowance between half of its share and all of it. While that leader is
@@ -27,6 +35,9 @@ class RestrictionUpdater {
   void HandlePoll(const pb::QuotaPoll& poll, Task done);
 
   void QuerySilentQuotas();
+
+  // Returns true while this shard enforces its ceiling for the quota of `path`.
+  bool IsOwnerSilent(const std::string& path) const;
 
  private:
   struct QuotaContact {

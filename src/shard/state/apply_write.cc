@@ -99,7 +99,8 @@ WriteOutcome DecidePreparedRename(ShardState& state, const Request& request,
     return {.result = {Disposition::kRefused}};
   }
   state.name_space.EraseEntry(source);
-  MoveCeilings(state, *source.parent.partition, request.destination, -GetUsage(source));
+  MoveCeilings(state, *source.parent.partition, request.destination,
+               GetReplacedUsage(destination.replaced_entry) - GetUsage(source));
   pb::Transaction& record = state.transactions[destination.transaction];
   *record.mutable_id() = MakeTransactionId(state.shard(), destination.transaction);
   record.set_committed(true);

@@ -2,6 +2,9 @@
 
 #include <vector>
 
+#include "base/check.h"
+#include "protocol/frame.h"
+
 namespace ridgeway {
 namespace {
 
@@ -53,19 +56,18 @@ void DistributeCeiling(const PartitionTable& partitions, std::string_view path, 
 
 ShardQuota SumShardQuota(const ShardState& state, std::string_view path) {
   ShardQuota sum;
-  bool has_estimate = false;
   state.name_space.partitions().VisitBelow(path, [&](Partition& partition) {
     ++sum.partition_count;
     if (!partition.quota) return;
     sum.usage += Usage::FromProto(partition.quota->usage());
-    has_estimate |= !partition.quota->is_exact();
+    sum.has_estimate |= !partition.quota->is_exact();
     const pb::QuotaRestriction* restriction = FindRestriction(*partition.quota, path.size());
     if (restriction == nullptr) return;
     sum.limits.MergeFrom(restriction->limits());
     sum.ceiling += Usage::FromProto(restriction->ceiling());
     sum.ceiling_count += restriction->has_ceiling() ? 1 : 0;
   });
-  if (has_estimate) sum.usage += state.handovers.GetUncountedUsage(path);
+  if (sum.has_estimate) sum.usage += state.handovers.GetUncountedUsage(path);
   return sum;
 }
 
@@ -137,6 +139,14 @@ void MoveCeilings(ShardState& state, Partition& partition, std::string_view othe
     const std::string_view path = GetQuotaPath(partition.prefix, restriction);
     DistributeCeiling(state.name_space.partitions(), path, SumShardQuota(state, path).ceiling);
   }
+}
+
+Usage GetReplacedUsage(std::string_view replaced_entry) {
+  if (replaced_entry.empty()) return {};
+  ByteReader reader(replaced_entry);
+  Entry entry;
+  RIDGEWAY_CHECK(DecodeEntry(reader, entry));
+  return Usage::FromEntry(entry);
 }
 
 RestrictionList ListInheritedRestrictions(const ShardState& state, const Partition& destination,

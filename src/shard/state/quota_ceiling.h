@@ -22,11 +22,18 @@ struct ShardQuota {
   Usage ceiling;
   int64_t partition_count = 0;
   int64_t ceiling_count = 0;  // The partitions that have one.
+  bool has_estimate = false;
 
   Usage GetAllowance() const { return ceiling - usage; }
 };
 
 ShardQuota SumShardQuota(const ShardState& state, std::string_view path);
+
+// Returns true if a component of `excess` is positive, and has a limit in `limits`.
+inline bool HasLimitedExcess(const pb::QuotaLimits& limits, const Usage& excess) {
+  return (limits.has_entry_count() && excess.entry_count > 0) ||
+         (limits.has_size_bytes() && excess.size_bytes > 0);
+}
 
 void ApplyCeilingChange(ShardState& state, const pb::CeilingChange& change);
 
@@ -50,6 +57,10 @@ bool HasCeilingAbove(const Partition& partition, std::string_view path);
 // a rename. Otherwise a shard could grow without bound while it renames its entries to another one.
 void MoveCeilings(ShardState& state, Partition& partition, std::string_view other_path,
                   const Usage& change);
+
+// Returns the usage of the encoded entry that a rename replaces, or 0 if `replaced_entry` is empty.
+// That much ceiling stays with the source, whose allowance has paid for the replacement.
+Usage GetReplacedUsage(std::string_view replaced_entry);
 
 // Returns a restriction with a ceiling of 0 for each quota that a rename from `source_path` into
 // `destination` enters.

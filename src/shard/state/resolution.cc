@@ -56,7 +56,7 @@ void CommitDestination(ShardState& state, const pb::DestinationIntent& destinati
   name_space.ObserveVersion(destination.version_clock());
   if (destination.has_moved_ceiling()) {
     MoveCeilings(state, *slot.parent.partition, destination.source_path(),
-                 Usage::FromProto(destination.moved_ceiling()));
+                 Usage::FromProto(destination.moved_ceiling()) - GetUsage(slot));
   }
   if (destination.records_nesting()) {
     RecordNesting(name_space, *slot.parent.partition, slot.path,

@@ -7,6 +7,7 @@
 #include "protocol/quota_messages.h"
 #include "shard/coordination/memory_reservation.h"
 #include "shard/state/apply_command.h"
+#include "shard/state/quota_ceiling.h"
 
 namespace ridgeway {
 namespace {
@@ -160,7 +161,9 @@ void NamespacePreparation::OnDestinationReply(ShardId shard, const pb::ShardRepl
   if (reply.timed_out()) monitor_.RecordTimeout(shard);
   const auto error = static_cast<ErrorCode>(reply.error());
   if (destination_.has_stream()) {
-    if (error == ErrorCode::kUnavailable) return DelegateSource(DelegationRequirement::kOptional);
+    // A quota would refuse the delegated directory too.
+    if (error == ErrorCode::kUnavailable && !reply.has_quota())
+      return DelegateSource(DelegationRequirement::kOptional);
     if (error == ErrorCode::kNoSpace) return DelegateSource(DelegationRequirement::kRequired);
   } else if (error == ErrorCode::kNoSpace && destination_.hints().empty() &&
              GetMovedEntry(destination_.entries()).attributes.is_directory()) {
@@ -306,7 +309,8 @@ void NamespacePreparation::FinishStep() {
     pb::CeilingTransfer& transfer = *decide.mutable_ceiling_transfer();
     transfer.set_source_path(destination_.source_path());
     transfer.set_destination_path(destination_.path());
-    *transfer.mutable_usage() = destination_.moved_ceiling();
+    (Usage::FromProto(destination_.moved_ceiling()) - GetReplacedUsage(replaced_entry_))
+        .CopyTo(*transfer.mutable_usage());
   }
   Commit(std::move(decide));
 }

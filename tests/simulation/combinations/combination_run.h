@@ -10,9 +10,6 @@
 
 namespace ridgeway::simulation {
 
-// Begins the message of a failure that the README lists as a known issue.
-inline constexpr std::string_view kKnownIssuePrefix = "known issue: ";
-
 class Actor;
 class World;
 

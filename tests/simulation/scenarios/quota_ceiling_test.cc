@@ -47,6 +47,12 @@ class QuotaCeilingTest : public testing::Test {
     });
   }
 
+  // The quota's shard still admits a directory, but does not learn of its usage.
+  void SilencePolls() {
+    test_.BlockRequests(
+        [](ShardId, const pb::ShardRequest& request) { return request.has_quota_poll(); });
+  }
+
   // Creates files in `directory`, slower than the shard reacts, until it refuses one or `max_count`
   // are created. Returns their count.
   int Grow(const std::string& directory, int max_count = 2 * kHeadroom, uint64_t size = 0) {
@@ -155,8 +161,9 @@ TEST_F(QuotaCeilingTest, HoldsIfTheOwnerFailsBeforeItsFirstPoll) {
 TEST_F(QuotaCeilingTest, PartitionThatARenameBringsInHasNoAllowance) {
   test_.MkdirOnShard("/outside/placed", 4);
   FillAndSetQuota(0);
-  SilenceQuotas();
+  SilencePolls();
   ASSERT_EQ(test_.Wait(test_.StartRename("/outside", "/team/a/inside")), kOk);
+  SilenceQuotas();
   EXPECT_EQ(Grow("/team/a/inside/placed"), 0);
   ASSERT_EQ(test_.Wait(test_.StartRename("/team/a/inside", "/outside")), kOk);
   EXPECT_EQ(Grow("/outside/placed", 1), 1);
@@ -199,55 +206,131 @@ TEST_P(QuotaCeilingDelayTest, EstimateAfterALargeRenameRaisesNoAllowance) {
 
 INSTANTIATE_TEST_SUITE_P(Delays, QuotaCeilingDelayTest, testing::Range(0, 250, 25));
 
-// Expected failures, for the known issues in docs/quotas.md.
-class QuotaCeilingKnownIssueTest : public QuotaCeilingTest {
- protected:
-  void ExpectGrowthBeyondHeadroom() {
-    int count = Grow("/team/a");
-    count += Grow("/team/b");
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(count, kHeadroom), "kHeadroom");
-  }
-};
-
-TEST_F(QuotaCeilingKnownIssueTest, DirectoryFromOutsideLowersAllAllowances) {
+// An expected failure, for the known issue in docs/quotas.md.
+TEST_F(QuotaCeilingTest, KnownIssueDirectoryJustBeforeTheSilenceLowersAllAllowances) {
   test_.MkdirOnShard("/outside", 4);
   test_.Mkdir("/outside/tree");
   test_.CreateFiles("/outside/tree", 600);
   SetQuota("/team", {.entry_count = 604 + kHeadroom});
   ASSERT_EQ(test_.Wait(test_.StartRename("/outside/tree", "/team/tree")), kOk);
   SilenceQuotas();
-  ExpectGrowthBeyondHeadroom();
+  int count = Grow("/team/a");
+  count += Grow("/team/b");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(count, kHeadroom), "kHeadroom");
 }
 
-TEST_F(QuotaCeilingKnownIssueTest, RenameOutAndBackAddsNoAllowance) {
+TEST_F(QuotaCeilingTest, RenameOutAndBackIsRefused) {
   test_.MkdirOnShard("/outside", 4);
   FillAndSetQuota(100);
   SilenceQuotas();
   ASSERT_EQ(test_.Wait(test_.StartRename("/team/a/nested", "/outside/tree")), kOk);
-  ASSERT_EQ(test_.Wait(test_.StartRename("/outside/tree", "/team/b/tree")), kOk);
-  ExpectGrowthBeyondHeadroom();
+  EXPECT_EQ(test_.Wait(test_.StartRename("/outside/tree", "/team/b/tree")), kUnavailable);
+  const int count = Grow("/team/a");
+  EXPECT_LE(count + Grow("/team/b"), kHeadroom + 101);
 }
 
-TEST_F(QuotaCeilingKnownIssueTest, RestoreFromTheTrashLowersAllAllowances) {
-  FillAndSetQuota(200);
-  Migrate("/team/a/nested", 4);
-  ASSERT_EQ(test_.Wait(test_.StartTrashTree("/team/a/nested")), kOk);
-  test_.simulator().RunFor(10s);
-  SilenceQuotas();
-  ASSERT_EQ(test_.Wait(test_.StartRestore(test_.ListTrash()[0].id)), kOk);
-  ExpectGrowthBeyondHeadroom();
-}
-
-TEST_F(QuotaCeilingKnownIssueTest, ReplacementOnAnotherShardReturnsTheAllowance) {
+TEST_F(QuotaCeilingTest, DirectoryWithinTheAllowanceNeedsNoAnswer) {
+  test_.MkdirOnShard("/outside", 4);
+  test_.Mkdir("/outside/tree");
+  test_.CreateFiles("/outside/tree", 9);
   FillAndSetQuota(0);
   SilenceQuotas();
-  for (int index = 0; index < kAllowance; ++index) {
-    ASSERT_EQ(test_.Wait(test_.StartCreate("/team/a/tmp")), kOk);
-    ASSERT_EQ(test_.Wait(test_.StartRename("/team/a/tmp", "/team/b/final", true)), kOk);
-  }
-  const int count = Grow("/team/a", 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, 1), "count");
+  test_.simulator().RunFor(kDetectionDelay);
+  ASSERT_EQ(test_.Wait(test_.StartRename("/outside/tree", "/team/a/tree")), kOk);
+  EXPECT_EQ(Grow("/team/a"), kAllowance - 10);
 }
+
+TEST_F(QuotaCeilingTest, RenameWaitsForAShortOutage) {
+  test_.MkdirOnShard("/outside", 4);
+  FillAndSetQuota(0);
+  SilenceQuotas();
+  const Future rename = test_.StartRename("/outside", "/team/a/tree");
+  test_.simulator().RunFor(500ms);
+  EXPECT_FALSE(rename->has_value());
+  test_.UnblockCalls();
+  EXPECT_EQ(test_.Wait(rename), kOk);
+}
+
+TEST_F(QuotaCeilingTest, ReplacementOnAnotherShardReturnsTheAllowance) {
+  FillAndSetQuota(0);
+  SilenceQuotas();
+  for (int index = 0; index < 2 * kAllowance; ++index) {
+    // A file takes the optimistic path, and a directory the locking one.
+    test_.Create("/team/a/tmp");
+    ASSERT_EQ(test_.Wait(test_.StartRename("/team/a/tmp", "/team/b/file", true)), kOk);
+    test_.Mkdir("/team/a/tmp");
+    ASSERT_EQ(test_.Wait(test_.StartRename("/team/a/tmp", "/team/b/directory", true)), kOk);
+    test_.simulator().RunFor(300ms);
+  }
+  EXPECT_EQ(Grow("/team/a"), kAllowance - 2);
+  EXPECT_EQ(Grow("/team/b"), kAllowance);
+}
+
+// The parameters are the directory's file count, and the shard of its parent.
+class QuotaAdmissionTest : public QuotaCeilingTest,
+                           public testing::WithParamInterface<std::tuple<size_t, ShardId>> {
+ protected:
+  QuotaAdmissionTest() {
+    test_.MkdirOnShard("/outside", std::get<1>(GetParam()));
+    test_.Mkdir("/outside/tree");
+    test_.CreateFiles("/outside/tree", std::get<0>(GetParam()));
+    FillAndSetQuota(0);
+  }
+
+  void ExpectAdmissionAfterOutage(absl::FunctionRef<Future()> start_move) {
+    SilenceQuotas();
+    EXPECT_EQ(test_.Wait(start_move()), kUnavailable);
+    EXPECT_EQ(test_.Lookup("/team/a/tree"), kNotFound);
+    test_.UnblockCalls();
+    test_.simulator().RunFor(kDetectionDelay);
+    EXPECT_EQ(test_.Wait(start_move()), kOk);
+    EXPECT_EQ(test_.Walk("/team/a/tree").size(), std::get<0>(GetParam()));
+  }
+};
+
+TEST_P(QuotaAdmissionTest, RenameBeyondTheAllowanceNeedsTheOwner) {
+  ExpectAdmissionAfterOutage([&] { return test_.StartRename("/outside/tree", "/team/a/tree"); });
+}
+
+TEST_P(QuotaAdmissionTest, RestoreBeyondTheAllowanceNeedsTheOwner) {
+  ASSERT_EQ(test_.Wait(test_.StartTrashTree("/outside/tree")), kOk);
+  const std::string id = test_.ListTrash()[0].id;
+  ExpectAdmissionAfterOutage(
+      [&] { return test_.StartRestore(id, {.destination = "/team/a/tree"}); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, QuotaAdmissionTest,
+                         testing::Combine(testing::Values(40, 600), testing::Values(2, 4)));
+
+// The parameters are the migrating directory, and the pause between migrations in milliseconds.
+class QuotaMigrationTest : public QuotaCeilingTest,
+                           public testing::WithParamInterface<std::tuple<std::string, int>> {
+ protected:
+  void MigrateFor(Duration duration) {
+    for (const TimePoint end = test_.simulator().Now() + duration; test_.simulator().Now() < end;) {
+      Migrate(std::get<0>(GetParam()), kFirstShard + migration_count_++ % Scenario::kShardCount);
+      test_.simulator().RunFor(std::get<1>(GetParam()) * 1ms);
+    }
+  }
+
+  int migration_count_ = 0;
+};
+
+TEST_P(QuotaMigrationTest, RestrictionFollowsTheUsageWithinTwoSeconds) {
+  FillAndSetQuota(0);
+  test_.CreateFiles("/team/b", kHeadroom - 1);
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    ASSERT_EQ(test_.Wait(test_.StartCreate("/team/b/last")), kOk);
+    MigrateFor(1800ms);
+    ASSERT_EQ(test_.Wait(test_.StartCreate("/team/a/excess")), kQuotaExceeded);
+    ASSERT_EQ(test_.Wait(test_.StartDelete("/team/b/last")), kOk);
+    MigrateFor(1800ms);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Intervals, QuotaMigrationTest,
+                         testing::Combine(testing::Values("/team", "/team/a", "/team/b"),
+                                          testing::Values(0, 10, 30, 80, 200)));
 
 // The parameter is the number of old files. Apply counts only a small directory.
 class QuotaCeilingSizeTest : public QuotaCeilingTest, public testing::WithParamInterface<size_t> {};
@@ -291,8 +374,9 @@ TEST_P(QuotaCeilingSizeTest, DirectoryFromOutsideCountsAsGrowth) {
   test_.Mkdir("/outside");
   test_.CreateFiles("/outside", GetParam());
   FillAndSetQuota(0);
-  SilenceQuotas();
+  SilencePolls();
   ASSERT_EQ(test_.Wait(test_.StartRename("/outside", "/team/a/inside")), kOk);
+  SilenceQuotas();
   EXPECT_EQ(Grow("/team/a"), 0);
 }
 

@@ -19,19 +19,9 @@ class QuotaLimitChecker final : public Feature {
     model_ = &world_.GetModel<QuotaUsageModel>();
     world_.clients().call_ended.Subscribe(this, &QuotaLimitChecker::CheckCall);
     world_.observer().shard_changed.Subscribe(this, &QuotaLimitChecker::CheckExactLimits);
-    world_.observer().shard_changed.Subscribe(this, &QuotaLimitChecker::RecordMigrations);
   }
 
  private:
-  void RecordMigrations(const ShardView& /*before*/, const ShardView& after) {
-    for (const auto& [number, transaction] : after.transactions) {
-      if (!transaction.has_migration()) continue;
-      for (const std::string& path : model_->ListPaths()) {
-        if (HasPathPrefix(transaction.migration().prefix(), path)) migration_times_[path] = Now();
-      }
-    }
-  }
-
   void CheckCall(const CallRecord& call) {
     const std::string& target = call.destination.empty() ? call.path : call.destination;
     if (call.status.code() == ErrorCode::kQuotaExceeded) return CheckRefusal(call, target);
@@ -120,12 +110,8 @@ class QuotaLimitChecker final : public Feature {
       if (last.directory != 0 && !last.is_owner_serving && !(is_final && knows_of_silence)) return;
       if (!HasAlwaysHeld(path, start, has_room)) return;
     }
-    const bool has_migrated = std::ranges::any_of(migration_times_, [&](const auto& item) {
-      return IsBelowQuota(target, item.first) && item.second >= call.start_time - kReactionTime;
-    });
-    world_.Fail("{}{} {} {} returned {}, although no quota was full",
-                has_migrated ? kKnownIssuePrefix : "", call.operation, call.path, call.destination,
-                GetErrorName(call.status.code()));
+    world_.Fail("{} {} {} returned {}, although no quota was full", call.operation, call.path,
+                call.destination, GetErrorName(call.status.code()));
   }
 
   // Concurrent calls may each have found room. Only the rename of a directory may pass the limit.
@@ -164,7 +150,6 @@ class QuotaLimitChecker final : public Feature {
 
   QuotaUsageModel* model_ = nullptr;
   TimePoint directory_arrival_time_;
-  std::map<std::string, TimePoint> migration_times_;  // The latest at or below each quota.
   std::map<std::pair<std::string, TimePoint>, uint64_t> unconfirmed_growth_;  // For each outage.
 };
 
