@@ -43,10 +43,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, period)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, phases, rated_period)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, latency, failed_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, series, lateness, echo)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outliers, count, maximum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SecondOutliers, lookup, write, lateness)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardLatency, lookup, write)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardPlacement, time, shard, leader, replicas)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, windows, shard_windows, phases,
-                                   client_counters_by_phase, goodput, timings, counters,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, windows, seconds, start_unix_ns, shard_windows,
+                                   phases, client_counters_by_phase, goodput, timings, counters,
                                    failures_by_error, wrong_answer_count, wrong_answer_examples,
                                    longest_stall_ns, last_completion_ns, cpu_seconds_by_process)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterInterval, begin_s, end_s, counters, cpu_seconds_by_node,

@@ -31,10 +31,10 @@ bool MeetsSlo(const Series& series, TrafficClass traffic_class, RequestKind kind
   const Histogram& latency = series.latency;
   if (kind == RequestKind::kList) return series.failed_count * 1000 <= latency.count();
   if (kind == RequestKind::kLookup) {
-    return MeetsLimits(latency, 2ms + 2 * round_trip.p99, 20ms + 2 * round_trip.p999);
+    return MeetsLimits(latency, kLookupP99Limit + 2 * round_trip.p99, 20ms + 2 * round_trip.p999);
   }
   if (traffic_class == TrafficClass::kCheckpointStart) return latency.maximum() <= 500ms;
-  return MeetsLimits(latency, 10ms + 3 * round_trip.p99, 100ms + 3 * round_trip.p999);
+  return MeetsLimits(latency, kWriteP99Limit + 3 * round_trip.p99, 100ms + 3 * round_trip.p999);
 }
 
 bool MeetsSlo(const Interval& interval, RoundTrip round_trip) {

@@ -46,6 +46,15 @@ void Interval::Merge(const Interval& other) {
   }
 }
 
+void Outliers::Record(Duration value, Duration limit, uint64_t value_count) {
+  if (value > limit) Merge({value_count, value});
+}
+
+void Outliers::Merge(const Outliers& other) {
+  count += other.count;
+  maximum = std::max(maximum, other.maximum);
+}
+
 void MergeCounters(const Counters& source, Counters& destination) {
   for (const auto& [name, count] : source) destination[name] += count;
 }
@@ -64,6 +73,11 @@ void Measurements::AddWrongAnswer(std::string description) {
 
 void Measurements::Merge(const Measurements& other) {
   MergeByIndex(other.windows, windows, MergeInterval);
+  MergeByIndex(other.seconds, seconds, [](const SecondOutliers& second, SecondOutliers& sum) {
+    sum.lookup.Merge(second.lookup);
+    sum.write.Merge(second.write);
+    sum.lateness.Merge(second.lateness);
+  });
   MergeByIndex(other.shard_windows, shard_windows, MergeShardLatencies);
   MergeByIndex(other.phases, phases, MergeInterval);
   MergeByIndex(other.client_counters_by_phase, client_counters_by_phase, MergeCounters);
@@ -77,6 +91,7 @@ void Measurements::Merge(const Measurements& other) {
   for (const std::string& example : other.wrong_answer_examples) {
     if (wrong_answer_examples.size() < kMaxExampleCount) wrong_answer_examples.push_back(example);
   }
+  start_unix_ns = std::max(start_unix_ns, other.start_unix_ns);
   longest_stall_ns = std::max(longest_stall_ns, other.longest_stall_ns);
   last_completion_ns = std::max(last_completion_ns, other.last_completion_ns);
   cpu_seconds_by_process.insert(cpu_seconds_by_process.end(), other.cpu_seconds_by_process.begin(),

@@ -39,6 +39,9 @@ inline constexpr std::array<std::string_view, 3> kRequestKindNames = {"lookup", 
 inline constexpr Duration kWindowLength = 10s;
 inline constexpr Duration kGoodputBinLength = 100ms;
 
+inline constexpr Duration kLookupP99Limit = 2ms;
+inline constexpr Duration kWriteP99Limit = 10ms;
+
 // A failed request enters the histogram with at least this latency, so that it misses every limit.
 inline constexpr Duration kFailureLatency = 10s;
 
@@ -62,6 +65,22 @@ struct Interval {
   void Merge(const Interval& other);
 };
 
+// The requests of one second that exceeded a limit, by scheduled time.
+struct Outliers {
+  uint64_t count = 0;
+  Duration maximum{};
+
+  void Record(Duration value, Duration limit, uint64_t value_count = 1);
+  void Merge(const Outliers& other);
+};
+
+// Locates the cause of a missed window. The limits of lookups and writes are those of their p99.
+struct SecondOutliers {
+  Outliers lookup;
+  Outliers write;  // Without TrafficClass::kCheckpointStart.
+  Outliers lateness;
+};
+
 // Sums by name.
 using Counters = std::map<std::string, uint64_t>;
 
@@ -77,6 +96,7 @@ struct Measurements {
   static constexpr size_t kMaxExampleCount = 10;
 
   std::vector<Interval> windows;
+  std::vector<SecondOutliers> seconds;
   std::vector<ShardLatencies> shard_windows;  // Empty without --shard-latencies.
   std::vector<Interval> phases;
   std::vector<Counters> client_counters_by_phase;  // From ClientStatistics.
@@ -86,6 +106,7 @@ struct Measurements {
   Counters failures_by_error;
   uint64_t wrong_answer_count = 0;
   std::vector<std::string> wrong_answer_examples;
+  int64_t start_unix_ns = 0;
   int64_t longest_stall_ns = 0;
   int64_t last_completion_ns = 0;
   std::vector<double> cpu_seconds_by_process;

@@ -125,6 +125,23 @@ Json DescribeWindows(const RunResult& result, const std::set<NodeId>& affected_n
   return windows;
 }
 
+Json DescribeSeconds(const RunResult& result) {
+  const auto describe = [](const Outliers& outliers) -> Json {
+    return {{"count", outliers.count}, {"max_ms", RoundFigure(ToMilliseconds(outliers.maximum))}};
+  };
+  Json seconds = Json::array();
+  Duration begin = 0s;
+  for (const SecondOutliers& second : result.measurements.seconds) {
+    seconds.push_back(
+        {{"slow_lookups", describe(second.lookup)},
+         {"slow_writes", describe(second.write)},
+         {"late_arrivals", describe(second.lateness)},
+         {"cluster", SumClusterIntervals(result.cluster, {begin, begin + 1s}).counters}});
+    begin += 1s;
+  }
+  return seconds;
+}
+
 Json CountWindows(const Json& windows) {
   size_t met_count = 0;
   size_t valid_count = 0;
@@ -310,6 +327,8 @@ Json BuildReport(const RunResult& result, const std::set<NodeId>& affected_nodes
   report["phases"] = DescribePhases(result);
   report["windows"] = DescribeWindows(result, affected_nodes);
   report["window_counts"] = CountWindows(report["windows"]);
+  report["start_unix_s"] = ToSeconds(Duration(measurements.start_unix_ns));
+  report["seconds"] = DescribeSeconds(result);
   return report;
 }
 

@@ -10,6 +10,7 @@
 #include "base/host_resources.h"
 #include "bench/run/child_processes.h"
 #include "bench/run/cluster_monitor.h"
+#include "bench/run/heap.h"
 #include "bench/run/progress.h"
 #include "bench/workloads/plans.h"
 #include "runtime/linux/loop/thread_scheduling.h"
@@ -87,6 +88,8 @@ class Runner {
     RIDGEWAY_ASSIGN_OR_RETURN(generator, Generator::Create(config_, options_, plan_, clients));
     const std::unique_ptr<Workload> workload = create_workload(*generator);
     RIDGEWAY_RETURN_IF_ERROR(workload->Prepare());
+    PrefaultHeap(clients.size(), generator->GetRateShare(EstimateRequestRate(options_)) *
+                                     ToSeconds(plan_.duration()));
     ++shared_.prepared_count;
     while (shared_.start_time_ns == 0) generator->RunLoopFor(kPollInterval);
     generator->Run(TimePoint(Duration(shared_.start_time_ns)),

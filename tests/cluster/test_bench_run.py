@@ -4,7 +4,10 @@ from __future__ import annotations
 
 import concurrent.futures
 import json
+import os
+import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -12,7 +15,8 @@ from typing import Any
 
 import pytest
 
-from local_cluster import LocalCluster, get_program_path, run_program, wait_until
+from local_cluster import (REPOSITORY_ROOT, LocalCluster, get_program_path, run_program,
+                           wait_until)
 
 ENTRY_COUNT = 5000
 SMALL_RUN = ["--entries", ENTRY_COUNT, "--clients", 20, "--rate", 1000, "--duration", 2,
@@ -50,6 +54,28 @@ def test_peak_runs_every_class_and_restores_the_namespace(cluster: LocalCluster)
         "valid_and_met": window["slo_met"] and not window["void"],
         "run_is_valid": not window["void"]}
     assert len(export_namespace(cluster, f"/bench-1-{ENTRY_COUNT}")) == ENTRY_COUNT
+
+
+def test_missed_window_is_attributed_to_the_paused_nodes(cluster: LocalCluster,
+                                                         tmp_path: Path) -> None:
+    pids = [node["pid"] for node in cluster.run_json("status")["nodes"]]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        future = executor.submit(run_clean_workload, cluster, "lookup")
+        while not concurrent.futures.wait([future], timeout=0.2).done:
+            for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+                for pid in pids:
+                    os.kill(pid, signal_number)
+                time.sleep(0.05)
+    report = future.result()
+    assert max(second["slow_lookups"]["max_ms"] for second in report["seconds"]) > 30
+    (tmp_path / "report.json").write_text(json.dumps(report))
+    output = subprocess.run(
+        [sys.executable, REPOSITORY_ROOT / "bench/explain_windows.py", tmp_path / "report.json"],
+        env=os.environ | {"RIDGEWAY_CONFIG": str(cluster.config_path),
+                          "PATH": str(Path(get_program_path("ridgeway")).parent)},
+        stdout=subprocess.PIPE, text=True, check=True).stdout
+    assert "0 of 1 windows met the SLO" in output
+    assert "read_received: " in output
 
 
 @pytest.mark.parametrize(("workload", "kind"), [

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import contextlib
+import csv
 import http.client
 import json
 import re
 import shutil
 import socket
 import subprocess
+import time
 from pathlib import Path
 from typing import Any
 
@@ -54,6 +56,20 @@ def test_metrics_count_requests_and_sample_their_latency(cluster: LocalCluster,
                                                                                 abs=3)
         assert increases[f"{operation}_latency_seconds_sum"] > 0
     assert increases["log_sync_seconds_count"] >= 2 * len(paths)
+
+
+def test_trace_has_each_stage_of_recent_requests(cluster: LocalCluster, directory: str) -> None:
+    client = ridgeway.Client(cluster.config_path)
+    start_time = time.time()
+    client.create(f"{directory}/file")
+    client.lookup(f"{directory}/file")
+    rows = [row for node_number in cluster.get_node_numbers()
+            for row in csv.DictReader(fetch_page(cluster, "/trace", node_number)[1].splitlines())
+            if start_time - 1.01 < float(row["time"]) < time.time()]
+    assert {row["stage"] for row in rows} >= {
+        "read_received", "read_confirmed", "read_answered", "write_received", "write_proposed",
+        "write_answered", "log_sync", "task"}
+    assert all(float(row["mean_us"]) <= int(row["max_us"]) + 1 for row in rows)
 
 
 def test_alert_rules_and_manual_name_only_existing_metrics(cluster: LocalCluster) -> None:

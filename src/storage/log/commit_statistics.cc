@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/stage_trace.h"
+
 namespace ridgeway::wal {
 namespace {
 
@@ -19,6 +21,7 @@ constexpr Duration kIdlePeriod = 1s;
 void CommitStatistics::RecordCommit(TimePoint start_time, TimePoint now) {
   last_latency_ = now - start_time;
   latency_.Record(last_latency_);
+  RecordStage(Stage::kLogSync, last_latency_, now);
   if (++period_commit_count_ < kCommitsPerPeriod) return;
   was_last_period_idle_ = now >= period_start_time_ + kIdlePeriod;
   period_start_time_ = now;

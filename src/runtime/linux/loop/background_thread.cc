@@ -7,6 +7,7 @@
 #include <csignal>
 #include <system_error>
 
+#include "base/stage_trace.h"
 #include "runtime/linux/loop/linux_event_loop.h"
 #include "runtime/linux/loop/thread_scheduling.h"
 
@@ -89,10 +90,13 @@ void BackgroundThread::RunJobs(BackgroundExecutor executor) {
     recovery_job_count_ -= job.is_recovery;
     is_job_running_ = true;
     lock.unlock();
-    job_start_time_ = std::chrono::steady_clock::now();
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    job_start_time_ = start_time;
     job.work();
     job_start_time_ = TimePoint::max();
-    loop_.Post([job = std::move(job)]() mutable {
+    loop_.Post([&loop = loop_, start_time, job = std::move(job)]() mutable {
+      RecordStage(Stage::kBackgroundJob, loop.Now() - start_time, loop.Now(),
+                  {.name = job.work.type().name()});
       if (job.done) job.done();
     });
     lock.lock();
