@@ -14,8 +14,15 @@ With the quota's own directory migrating every 30 ms, the quota never became ful
 | A sum with a held partition is an estimate, which must persist for 0.7 s. Each sum that lacked the moving partition, and each first consistent sum, restarted that period | Such a sum is no evidence: it neither restarts the period nor ends it. A gap that has lasted 0.7 s counts as before |
 | A shard kept the time of its last poll after its last partition had left. When one arrived again, it took the quota's shard for silent, and refused with `unavailable` | The contact ends with the last partition |
 
+120 seeds with those fixes found two more, both with another shard down:
+
+| Cause | Fix |
+| --- | --- |
+| A poll is only a prompt, and the shard asked the quota's shard by its routes. Without the controller those led through a silent shard. The polls kept the ceiling from applying, so the shard grew without a limit | A poll names its sender, and the query goes there first |
+| A new leader dropped the `is_unconfirmed` of its restriction until a poll had timed out. For that second, a quota with 3 of 11 entries answered `quota_exceeded` | The mark stays until a sum is complete |
+
 **Wrong guess.** We suspected the change that withholds shares during an estimate. It caused only the third row, by enforcing the ceiling from the age of the contact.
 
 **Rejected.** A minimum stay of 1 s on each shard would delay every migration after a failover. Replicating the pending change would still need a round on each shard.
 
-**Test.** `QuotaMigrationTest.RestrictionFollowsTheUsageWithinTwoSeconds`.
+**Tests.** `RestrictionFollowsTheUsageWithinTwoSeconds`, `RestrictionNeedsNoRouteToTheOwner` and `RefusalStaysRetryableAfterAMigration`.

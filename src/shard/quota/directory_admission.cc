@@ -58,11 +58,10 @@ void DirectoryAdmission::QueryOwner(const std::string& path, Callback done) {
   };
   context_.loop.StartTimer(GetPrepareTimeout(context_) / 2,
                            guard_.Wrap([finish] { finish(/*has_answer=*/false); }));
-  caller_.CallKeyOwner({path, 0}, MakeRestrictionQuery(path), RestrictionUpdater::kQueryTimeout,
-                       [this, path, finish](ShardId, const pb::ShardReply& reply) {
-                         if (IsRestrictionAnswer(reply)) answer_times_[path] = context_.loop.Now();
-                         finish(IsRestrictionAnswer(reply));
-                       });
+  restrictions_.CallOwner(path, [this, path, finish](ShardId, const pb::ShardReply& reply) {
+    if (IsRestrictionAnswer(reply)) answer_times_[path] = context_.loop.Now();
+    finish(IsRestrictionAnswer(reply));
+  });
 }
 
 }  // namespace ridgeway

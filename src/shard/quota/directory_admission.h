@@ -16,8 +16,8 @@ class DirectoryAdmission {
   // Gets the vote to abort, or null if the prepare should be checked again.
   using Callback = absl::AnyInvocable<void(const pb::ShardReply* refusal)>;
 
-  DirectoryAdmission(const ShardContext& context, const RestrictionUpdater& restrictions)
-      : context_(context), restrictions_(restrictions), caller_(context) {}
+  DirectoryAdmission(const ShardContext& context, RestrictionUpdater& restrictions)
+      : context_(context), restrictions_(restrictions) {}
 
   // Returns the path of a quota whose shard must answer first. Otherwise returns an empty string,
   // and consumes the answers that `destination` needs.
@@ -31,8 +31,7 @@ class DirectoryAdmission {
       const pb::DestinationIntent& destination) const;
 
   const ShardContext& context_;
-  const RestrictionUpdater& restrictions_;
-  ShardCaller caller_;
+  RestrictionUpdater& restrictions_;
   std::map<std::string, TimePoint, std::less<>> answer_times_;  // By the quota's path.
   CallbackGuard guard_;
 };

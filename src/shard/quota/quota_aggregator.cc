@@ -33,6 +33,7 @@ QuotaAggregator::QuotaAggregator(EntryId directory_id, ShardId shard, pb::QuotaL
       limits_(std::move(limits)),
       restriction_(std::move(restriction)) {
   if (!HasLimit(limits_) || restriction_.is_local()) restriction_.Clear();
+  was_unconfirmed_ = restriction_.is_unconfirmed();
   restriction_.clear_is_unconfirmed();
   restriction_.clear_ceiling();
 }
@@ -74,12 +75,14 @@ bool QuotaAggregator::IsRestrictionVerified(const pb::QuotaRestriction& restrict
 
 pb::QuotaRestriction QuotaAggregator::restriction() const {
   pb::QuotaRestriction restriction = restriction_;
+  const bool has_failed_poll = std::ranges::any_of(
+      members_, [](const auto& member) { return member.second.has_failed_poll; });
   const bool depends_on_unreported_usage =
       !IsRestrictive(ComputeRestriction(limits_, latest_usage_)) &&
-      std::ranges::any_of(members_,
-                          [](const auto& member) { return member.second.has_failed_poll; });
-  restriction.set_is_unconfirmed(IsRestrictive(restriction) && missing_checksum_ != 0 &&
-                                 (HasSilentOwner() || depends_on_unreported_usage));
+      (was_unconfirmed_ || (has_failed_poll && missing_checksum_ != 0));
+  restriction.set_is_unconfirmed(
+      IsRestrictive(restriction) &&
+      ((HasSilentOwner() && missing_checksum_ != 0) || depends_on_unreported_usage));
   return restriction;
 }
 
@@ -256,6 +259,7 @@ bool QuotaAggregator::SumReplies(TimePoint now) {
   if (!has_gap) gap_start_time_.reset();
   if (missing_checksum_ == 0) {
     restriction_missing_checksum_ = 0;
+    was_unconfirmed_ = false;
     for (auto& [shard, member] : members_) {
       member.base_checksum = member.reply.tiling_checksum();
       member.reply.clear_handovers();
@@ -326,6 +330,7 @@ bool QuotaAggregator::ReplaceRestriction(const pb::QuotaRestriction& restriction
   unconfirmed_since_.reset();
   if (HaveSameEffect(restriction, restriction_)) return false;
   restriction_ = restriction;
+  was_unconfirmed_ = false;
   restriction_round_ = round_ + 1;
   return true;
 }

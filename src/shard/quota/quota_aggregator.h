@@ -110,6 +110,7 @@ class QuotaAggregator {
   ShardId shard_;
   pb::QuotaLimits limits_;
   pb::QuotaRestriction restriction_;
+  bool was_unconfirmed_ = false;    // Under the previous leader, and no sum was complete since.
   uint64_t restriction_round_ = 1;  // The first one that has `restriction_`.
   // The `missing_checksum_` of the sum that began the restriction. 0 after any complete sum.
   uint64_t restriction_missing_checksum_ = 0;

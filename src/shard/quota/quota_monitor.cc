@@ -189,6 +189,7 @@ bool QuotaMonitor::RunSlice() {
 void QuotaMonitor::SendPoll(const QuotaPointer& quota, const Partition& partition, ShardId shard) {
   pb::ShardRequest request;
   request.mutable_quota_poll()->set_path(partition.prefix);
+  *request.mutable_quota_poll()->add_partitions() = partition.GetRoute(context_.state.shard());
   *request.mutable_quota_poll()->mutable_restriction() =
       MakeRestriction(context_.state, quota->aggregator, partition);
   request.mutable_quota_poll()->set_pauses_transfers(

@@ -60,11 +60,21 @@ bool ChangesRestriction(const PartitionTable& partitions, const std::string& pat
 
 }  // namespace
 
-pb::ShardRequest MakeRestrictionQuery(const std::string& path) {
+void RestrictionUpdater::CallOwner(const std::string& path, ShardCaller::OwnerReplyCallback done) {
   pb::ShardRequest request;
   request.mutable_routed_quota()->set_path(path);
   request.mutable_routed_quota()->set_reads_restriction(true);
-  return request;
+  const auto contact = contacts_.find(path);
+  if (contact == contacts_.end() || contact->second.owner == 0) {
+    return caller_.CallKeyOwner({path, 0}, std::move(request), kQueryTimeout, std::move(done));
+  }
+  const ShardId owner = contact->second.owner;
+  auto on_reply = [this, path, owner, request,
+                   done = std::move(done)](const pb::ShardReply& reply) mutable {
+    if (reply.outcome() != pb::ShardReply::NOT_OWNER) return done(owner, reply);
+    caller_.CallKeyOwner({path, 0}, std::move(request), kQueryTimeout, std::move(done));
+  };
+  caller_.Call(owner, request, kQueryTimeout, std::move(on_reply));
 }
 
 bool RestrictionUpdater::IsOwnerSilent(const std::string& path) const {
@@ -79,6 +89,7 @@ void RestrictionUpdater::HandlePoll(const pb::QuotaPoll& poll, Task done) {
   QuotaContact& contact = contacts_[poll.path()];
   contact.time = context_.loop.Now();
   contact.has_timed_out = false;
+  if (!poll.partitions().empty()) contact.owner = poll.partitions(0).shard();
   if (contact.is_updating) {  // Its answer may be older than this poll.
     contact.on_updated = [this, poll, done = std::move(done)]() mutable {
       HandlePoll(poll, std::move(done));
@@ -165,7 +176,7 @@ void RestrictionUpdater::RenewAllowance(const std::string& path) {
     AddCeilingChange(path, answer, command);
     commands_.Run(command, finish);
   };
-  caller_.CallKeyOwner({path, 0}, MakeRestrictionQuery(path), kQueryTimeout, std::move(on_reply));
+  CallOwner(path, std::move(on_reply));
 }
 
 // Omits the last known usage of the other shards, whose entries may since have moved here or gone.
@@ -196,6 +207,7 @@ void RestrictionUpdater::QueryOwner(const std::string& path) {
     pb::QuotaRestriction& restriction =
         *command.mutable_quota()->mutable_poll()->mutable_restriction();
     contacts_.at(path).has_timed_out = reply.timed_out();
+    if (reply.timed_out()) contacts_.at(path).owner = 0;
     if (IsRestrictionAnswer(reply)) {
       restriction = reply.quota().restriction();
       const bool changes_ceiling = ClassifyAllowance(path, restriction) != Allowance::kAdequate;
@@ -208,7 +220,7 @@ void RestrictionUpdater::QueryOwner(const std::string& path) {
     if (reply.timed_out()) LogEstimate(path);
     FinishUpdate(path);
   };
-  caller_.CallKeyOwner({path, 0}, MakeRestrictionQuery(path), kQueryTimeout, std::move(on_reply));
+  CallOwner(path, std::move(on_reply));
 }
 
 void RestrictionUpdater::LogRestriction(const pb::ShardCommand& command) {

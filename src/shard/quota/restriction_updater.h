@@ -8,9 +8,6 @@
 
 namespace ridgeway {
 
-// For the shard that stores the quota of `path`.
-pb::ShardRequest MakeRestrictionQuery(const std::string& path);
-
 // FAILED means that the path is no directory, and so has no quota.
 inline bool IsRestrictionAnswer(const pb::ShardReply& reply) {
   return reply.outcome() == pb::ShardReply::OK || reply.outcome() == pb::ShardReply::FAILED;
@@ -36,6 +33,9 @@ class RestrictionUpdater {
 
   void QuerySilentQuotas();
 
+  // Asks the shard that stores the quota of `path` for its restriction.
+  void CallOwner(const std::string& path, ShardCaller::OwnerReplyCallback done);
+
   // Returns true while this shard enforces its ceiling for the quota of `path`.
   bool IsOwnerSilent(const std::string& path) const;
 
@@ -45,6 +45,8 @@ class RestrictionUpdater {
     bool is_updating = false;
     bool has_timed_out = false;  // The last query, and no poll has arrived since.
     Task on_updated;
+    // The sender of the last poll, or 0 after a timeout. A route may lead through a silent shard.
+    ShardId owner = 0;
   };
 
   enum class Allowance : uint8_t { kAdequate, kTooLarge, kTooSmall };

@@ -240,6 +240,21 @@ TEST_F(QuotaCeilingTest, DirectoryWithinTheAllowanceNeedsNoAnswer) {
   EXPECT_EQ(Grow("/team/a"), kAllowance - 10);
 }
 
+// Without the controller, the routes of the other nodes still lead to the former shard.
+TEST_F(QuotaCeilingTest, RestrictionNeedsNoRouteToTheOwner) {
+  FillAndSetQuota(0);
+  test_.CreateFiles("/team/a", kHeadroom - 1);
+  test_.StartMigrate("/team", 5);
+  test_.WaitForState(5, [](const ShardState& state) { return !state.intents.imports().empty(); });
+  test_.BlockCallsTo(kControllerGroup);
+  test_.WaitForState(5, [](const ShardState& state) { return state.intents.imports().empty(); });
+  test_.BlockCallsTo({kControllerGroup, kOwnerShard});
+  test_.Create("/team/a/last");
+  test_.simulator().RunFor(1500ms);
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/team/a/excess")), kQuotaExceeded);
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/team/b/excess")), kQuotaExceeded);
+}
+
 TEST_F(QuotaCeilingTest, RenameWaitsForAShortOutage) {
   test_.MkdirOnShard("/outside", 4);
   FillAndSetQuota(0);

@@ -318,6 +318,18 @@ TEST_F(UnreportedShardQuotaTest, NewLeaderRefusesGrowthAsRetryable) {
   EXPECT_EQ(Create("/team/a/new"), kOk);
 }
 
+TEST_F(UnreportedShardQuotaTest, RefusalStaysRetryableAfterAMigration) {
+  ASSERT_EQ(test_.Wait(test_.StartMigrate("/team", 4)), kOk);
+  ASSERT_EQ(test_.Wait(test_.StartDelete("/team/a/last")), kOk);
+  test_.simulator().RunFor(5s);
+  ASSERT_EQ(Create("/team/a/new"), kUnavailable);
+  ASSERT_EQ(test_.Wait(test_.StartMigrate("/team", 5)), kOk);
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    ASSERT_EQ(Create("/team/a/new"), kUnavailable);
+    test_.simulator().RunFor(100ms);
+  }
+}
+
 TEST_F(QuotaTest, ShardThatGetsNoPollsAsksTheOwner) {
   ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
   test_.BlockCallsTo(2);
