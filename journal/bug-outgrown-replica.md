@@ -45,3 +45,19 @@ No fix was coded for these two. Each test is expected to fail.
   through some replica's memory before a leader can shrink it, so the only alternative is a shard that never serves again.
 - A suspended follower's log (`OutgrownFollowerCompactsItsLog`). Its entries count toward majorities, so only a snapshot may replace them. It would have to store
   a snapshot without loading it. A restart and `recover-shard` both load any stored snapshot, so that would turn a growing log into a node that cannot start within its limit.
+
+## A received snapshot had no reservation against the other replicas
+
+`test_outgrown_follower` failed about once in 30 runs, with 128.3 and 133.2 MiB. We suspected the scrubber's buffers, but 0.2.0 has the same peaks: 113 to 118 MiB
+in ordinary runs of both, and the outlier of 133.2 was its own. 40 traced starts had no outlier, and none had received a snapshot.
+
+A follower that has applied any entry stores a snapshot first, and loads it afterwards. The snapshot's size counted against other snapshots from the offer on, but against
+the other replicas' logs only from the load on. So those took its memory during the transfer. `test_outgrown_follower_receives_a_snapshot_beside_logs` forces that order.
+
+| Change | Peak in MiB of 128 |
+| --- | --- |
+| None | 127, 137, 145 |
+| During a load, the ceiling assumes 32 MiB beside the states, where it measured the 18 MiB of a new process (our first guess) | 129, 136, 144, 146 |
+| Also, the reservation starts with the offer | 113, 113, 115, 116 |
+
+The first change stays, for a snapshot that is loaded while it arrives: its ceiling was 89 MiB, against 75 with all buffers. No run has shown that case by itself.

@@ -77,8 +77,11 @@ void MemoryAccount::ReserveReplayMemory(uint64_t state_bytes) {
 
 void MemoryAccount::UpdateStateHeadroom(double resident_fraction, uint64_t state_bytes,
                                         bool is_loading) {
-  const double measured_bytes =
-      state_bytes + (kStateCeilingFraction - resident_fraction) * limit_bytes_;
+  double measured_bytes = state_bytes + (kStateCeilingFraction - resident_fraction) * limit_bytes_;
+  if (is_loading) {
+    measured_bytes =
+        std::min(measured_bytes, kStateCeilingFraction * limit_bytes_ - overhead_bytes_);
+  }
   const double retained_bytes =
       std::max(state_bytes, max_state_bytes_.value_or(0)) + kMinHeadroomFraction * limit_bytes_;
   const double ceiling_bytes =

@@ -17,8 +17,10 @@ namespace ridgeway {
 // A node that grows so fast that it would pass the limit before its peers react refuses earlier.
 class MemoryAccount {
  public:
-  // A `limit_bytes` of 0 means no limit.
-  explicit MemoryAccount(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+  // A `limit_bytes` of 0 means no limit. `overhead_bytes` is the expected resident size without the
+  // states. It replaces a lower measurement during a load, which precedes most buffers.
+  explicit MemoryAccount(uint64_t limit_bytes, uint64_t overhead_bytes = 0)
+      : limit_bytes_(limit_bytes), overhead_bytes_(overhead_bytes) {}
 
   // Call this at a fixed interval. While a replica `is_loading` its state, `state_bytes` lacks that
   // state, and fast growth is no sign of writes.
@@ -52,6 +54,7 @@ class MemoryAccount {
   void ReserveReplayMemory(uint64_t state_bytes);
 
   const uint64_t limit_bytes_;
+  const uint64_t overhead_bytes_;
   std::optional<uint64_t> max_state_bytes_;
   double next_fraction_ = 0;  // Of the limit: the resident size that lowers `max_state_bytes_`.
   std::optional<double> previous_fraction_;

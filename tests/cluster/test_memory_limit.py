@@ -16,6 +16,7 @@ import ridgeway
 
 from local_cluster import wait_until
 from memory_workload import LONG_PATH, MemoryWorkload, is_no_space
+from release_fixture import has_snapshot
 from test_wide_directory_memory import read_memory_mib
 
 MEMORY_LIMIT_MIB = 128
@@ -128,27 +129,53 @@ def test_random_operations_on_full_nodes(create_cluster):
     check_peak_sizes(cluster, "the last operation")
 
 
-def test_outgrown_follower(create_cluster):
-    cluster = create_cluster(node_count=3)
+def fill_shards_without_node_3(cluster, create_files):
     cluster.run("admin", "balancer", "off")
     with ridgeway.Client(cluster.config_path, timeout=60) as client:
         for shard in cluster.get_node_numbers():
             client.mkdir(f"/shard-{shard}")
             cluster.run("admin", "migrate", f"/shard-{shard}", "--to", shard)
         cluster.stop_nodes(3)
-        workload = MemoryWorkload(cluster, client, [], SEED)
-        for _ in range(300):
-            workload.create_directory()
+        create_files(MemoryWorkload(cluster, client, [], SEED))
     config_path = cluster.get_node_directory(3) / "node.toml"
     settings = re.sub(r"memory_limit_mib.*\n", "", config_path.read_text())
     config_path.write_text(f"memory_limit_mib = {MEMORY_LIMIT_MIB}\n{settings}")
+
+
+def check_peak_size_of_outgrown_node(cluster, description):
+    cluster.run("cluster", "start", "--directory", cluster.directory, "--timeout", 1,
+                expected_status=None)
+    wait_until(lambda: any("for lack of memory" in warning
+                           for warning in cluster.get_status()["warnings"]), description)
+    time.sleep(4)  # The follower resumes a few times, as its buffers are freed.
+    peak_mib = read_memory_mib(cluster.get_node_pid(3), "VmHWM")
+    print(f"peak MiB after {description}: {peak_mib}")
+    assert peak_mib <= MEMORY_LIMIT_MIB
+    cluster.stop_nodes(3)
+
+
+def test_outgrown_follower(create_cluster):
+    def create_files(workload):
+        for _ in range(300):
+            workload.create_directory()
+
+    cluster = create_cluster(node_count=3)
+    fill_shards_without_node_3(cluster, create_files)
     for description in ("the catch-up", "the replay"):
-        cluster.run("cluster", "start", "--directory", cluster.directory, "--timeout", 1,
-                    expected_status=None)
-        wait_until(lambda: any("for lack of memory" in warning
-                               for warning in cluster.get_status()["warnings"]), description)
-        time.sleep(4)  # The follower resumes a few times, as its buffers are freed.
-        peak_mib = read_memory_mib(cluster.get_node_pid(3), "VmHWM")
-        print(f"peak MiB after {description}: {peak_mib}")
-        assert peak_mib <= MEMORY_LIMIT_MIB
-        cluster.stop_nodes(3)
+        check_peak_size_of_outgrown_node(cluster, description)
+
+
+def test_outgrown_follower_receives_a_snapshot_beside_logs(create_cluster):
+    def create_files(workload):
+        workload.choose_shard = lambda: 1
+        for _ in range(110):
+            workload.create_directory()
+        while not (has_snapshot(cluster, 1, shard=1) and has_snapshot(cluster, 2, shard=1)):
+            workload.update_random_files()
+        workload.choose_shard = lambda: workload.random.choice([2, 3])
+        for _ in range(200):
+            workload.create_directory()
+
+    cluster = create_cluster(node_count=3)
+    fill_shards_without_node_3(cluster, create_files)
+    check_peak_size_of_outgrown_node(cluster, "the catch-up")

@@ -31,7 +31,8 @@ LoadMonitor::LoadMonitor(const NodeRuntime& runtime, const NodeOptions& options,
       replicas_(replicas),
       clock_(clock),
       on_space_changed_(std::move(on_space_changed)),
-      memory_account_(options.memory_limit_bytes),
+      memory_account_(options.memory_limit_bytes,
+                      options.process_memory_bytes + options.memory_reserve_bytes),
       window_start_(runtime.loop.Now()),
       timer_(runtime.loop) {
   load_.set_memory_limit_bytes(options.memory_limit_bytes);
@@ -58,11 +59,12 @@ void LoadMonitor::TakeSample() {
   const uint64_t used_bytes = usage.resident_bytes + options_.memory_reserve_bytes;
   memory_account_.Update(used_bytes, state_bytes, is_loading);
   if (const uint64_t limit_bytes = options_.memory_limit_bytes; limit_bytes != 0) {
-    // A replica that has its state must not take the memory of those that are still loading theirs.
+    // A replica that has its state must not take the memory of those that load or receive theirs.
     const uint64_t reserved_bytes = replicas_.host().GetReservedStateBytes();
     const int64_t unreserved_bytes =
-        is_loading ? memory_account_.GetStateCeilingBytes() - static_cast<int64_t>(reserved_bytes)
-                   : INT64_MAX;
+        is_loading || reserved_bytes > state_bytes
+            ? memory_account_.GetStateCeilingBytes() - static_cast<int64_t>(reserved_bytes)
+            : INT64_MAX;
     LimitPinnedPages(replicas_, limit_bytes, used_bytes, unreserved_bytes);
     LimitStateGrowth(replicas_, limit_bytes,
                      std::min(memory_account_.state_headroom_bytes(), unreserved_bytes));

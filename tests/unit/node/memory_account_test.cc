@@ -93,6 +93,16 @@ TEST(MemoryAccountTest, ReplayHasNoHeadroomNearTheLimit) {
   EXPECT_GT(account.state_headroom_bytes(), 0);
 }
 
+TEST(MemoryAccountTest, LoadLeavesMemoryForBuffersThatAreNotResidentYet) {
+  MemoryAccount account(1000, /*overhead_bytes=*/300);
+  account.Update(100, 0, /*is_loading=*/true);
+  EXPECT_NEAR(account.GetStateCeilingBytes(), 620, 1);
+  account.Update(700, 500);
+  EXPECT_NEAR(account.GetStateCeilingBytes(), 720, 1);
+  account.Update(750, 500, /*is_loading=*/true);
+  EXPECT_NEAR(account.GetStateCeilingBytes(), 720, 1);
+}
+
 TEST(MemoryAccountTest, AllWritesHaveABoundedReserve) {
   MemoryAccount account(1000);
   account.Update(860, 720);
