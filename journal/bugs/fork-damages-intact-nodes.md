@@ -54,6 +54,6 @@ Exceptions for these three would have left a heuristic whose failure is an outag
 
 - A lineage that started after the other map's version counted as trimmed. The intact nodes adopted the map of a fork that was upgraded later, in 10 of 10 seeds. Only a full lineage can have been trimmed.
 - An intact node named the fork's node to clients while that was still a voter. Without an intact leader, a lookup got `not_found` instead of `unavailable`, in 2 of 2 seeds.
-- Calls and reports can cross between the sides, and still do. Dropping them failed two cases of `test_old_disks.py`. In one, the two serving nodes isolated each other after a lone witness had returned.
+- Calls and reports crossed between the sides, until [a later fix](calls-cross-between-histories.md). Dropping them failed two cases of `test_old_disks.py`. In one, the two serving nodes isolated each other after a lone witness had returned.
 
 Clients do not compare histories. One that already has an address of the fork can still use it.

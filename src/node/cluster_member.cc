@@ -401,6 +401,12 @@ void ClusterMember::OnGroupChanged(GroupId group) {
   if (group != kControllerGroup) hot_reads_.OnLeadershipAcquired(group);
 }
 
+void ClusterMember::ResetControllerLeader() {
+  caller_.SetLeader(kControllerGroup,
+                    replicas_.FindLeader(kControllerGroup)
+                        .value_or(copy_.GetObservation(kControllerGroup).leader()));
+}
+
 std::vector<NodeId> ClusterMember::GetReplicaPeers() const {
   std::set<NodeId> peers;
   for (const auto& [group, member] : replicas_.members()) {

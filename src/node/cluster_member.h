@@ -78,6 +78,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   void ExitAsRevoked();
   void OnMapChanged(const pb::MapDelta& change, bool is_snapshot);
   void OnGroupChanged(GroupId group);
+  void ResetControllerLeader();
   std::vector<NodeId> GetReplicaPeers() const;
   void OnDatagramStateChanged(DatagramMonitor::State state);
   std::string GetHealthProblem() const;
@@ -98,7 +99,8 @@ class ClusterMember final : private PeerMessenger::Handler {
       copy_.map(),
       {.is_controller_leader =
            [this] { return replicas_.FindLeaderHandler(kControllerGroup) != nullptr; },
-       .record_event = [this](pb::Event event) { admin_events_.RecordEvent(std::move(event)); }}};
+       .record_event = [this](pb::Event event) { admin_events_.RecordEvent(std::move(event)); },
+       .reset_controller_leader = [this] { ResetControllerLeader(); }}};
   MapRelay relay_;
   RouteAnnouncer announcer_{runtime_.loop, messenger_, copy_};
   RelayRouter router_;

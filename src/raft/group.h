@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "raft/core/log_position.h"
 #include "raft/state_machine.h"
 
 namespace ridgeway::raft {
@@ -59,6 +60,10 @@ class Group {
   virtual uint64_t GetTerm() const = 0;
   virtual LogIndex GetAppliedIndex() const = 0;
   virtual const Membership& GetMembership() const = 0;
+
+  // The committed entries on both sides of each recent change of the term, and then the last
+  // committed entry. See raft/history.h.
+  virtual std::vector<LogPosition> GetHistory() const = 0;
 
   // Appends `command` to the log. Fails, and appends nothing, with invalid_argument if it exceeds
   // kMaxCommandBytes, and with unavailable unless IsLeader. An accepted command is applied in

@@ -9,6 +9,9 @@
 #include "runtime/principal.h"
 
 namespace ridgeway {
+namespace pb {
+class GroupObservation;
+}  // namespace pb
 
 // What a replica may ask of its node's copy of the route table and of the replica placement. The
 // copy may be stale or empty.
@@ -21,6 +24,9 @@ class ClusterView {
   virtual ShardId GetShardCount() const = 0;
   virtual uint32_t GetFeatureVersion() const = 0;  // See ClusterMap.
   virtual const HotShardTable& GetHotShards() const = 0;
+
+  // Has the term 0 if the map has no observation of `shard`.
+  virtual const pb::GroupObservation& GetObservation(ShardId shard) const = 0;
 
   // The smallest pb::NodeRecord::spare_memory_bytes of the nodes that are up, if any has one.
   virtual std::optional<uint64_t> FindMinSpareMemoryBytes() const = 0;

@@ -8,6 +8,7 @@
 #include "protocol/unknown_fields.h"
 #include "shard/call_service.h"
 #include "shard/coordination/call_encoding.h"
+#include "shard/coordination/history_check.h"
 #include "shard/cut/cut_store.h"
 #include "shard/heap_compactor.h"
 #include "shard/load/load_tracker.h"
@@ -282,6 +283,10 @@ void Replica::HandleCall(std::string_view request, raft::CallCallback respond) {
   }
   Result<pb::ShardRequest> parsed = ParseShardRequest(request);
   if (!parsed.ok()) return respond(parsed.status());
+  if (Status status = CheckCallHistory(components_->context, parsed->history()); !status.ok()) {
+    return respond(std::move(status));
+  }
+  parsed->clear_history();  // A request that is forwarded gets its own.
   if (components_->offline_leader) {
     return components_->offline_leader->HandleCall(*parsed, std::move(respond));
   }

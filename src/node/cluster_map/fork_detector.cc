@@ -107,6 +107,7 @@ void ForkDetector::ScheduleRound() {
 void ForkDetector::StartRound() {
   queried_addresses_.clear();
   std::erase_if(conflicts_, [this](const auto& item) { return item.second.expiry <= loop_.Now(); });
+  if (!conflicts_.empty()) callbacks_.reset_controller_leader();
   for (auto& [address, conflict] : conflicts_) {
     SendLineage(address, /*is_reply=*/false);
     if (!callbacks_.is_controller_leader() || std::exchange(conflict.has_event, true)) continue;

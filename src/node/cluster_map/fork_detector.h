@@ -18,6 +18,8 @@ class ForkDetector {
   struct Callbacks {
     std::function<bool()> is_controller_leader;
     std::function<void(pb::Event)> record_event;
+    // Runs each second during a conflict, in which a controller of either history may answer calls.
+    std::function<void()> reset_controller_leader;
   };
 
   ForkDetector(EventLoop& loop, PeerMessenger& messenger, const ClusterMap& map,

@@ -96,6 +96,11 @@ void MapCopy::AddLocation(ShardId shard, pb::RouteUpdate& update) const {
   }
 }
 
+const pb::GroupObservation& MapCopy::GetObservation(ShardId shard) const {
+  const pb::GroupRecord* record = map_.FindGroup(shard);
+  return record == nullptr ? pb::GroupObservation::default_instance() : record->observed();
+}
+
 std::optional<uint64_t> MapCopy::FindMinSpareMemoryBytes() const {
   std::optional<uint64_t> min_bytes;
   for (const auto& [id, node] : map_.nodes()) {

@@ -51,6 +51,7 @@ class MapCopy final : public ClusterView {
   const RouteFeed& GetRouteFeed() const override { return route_feed_; }
   ShardId GetShardCount() const override { return map_.GetShardCount(); }
   uint32_t GetFeatureVersion() const override { return map_.GetFeatureVersion(); }
+  const pb::GroupObservation& GetObservation(ShardId shard) const override;
   std::optional<uint64_t> FindMinSpareMemoryBytes() const override;
   const HotShardTable& GetHotShards() const override { return hot_shards_; }
   void AddRoutes(const RouteKey& key, const Principal& principal,

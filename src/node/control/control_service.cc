@@ -192,8 +192,8 @@ void ControlService::OrderShardSteps(const pb::ControlRequest& request, Duration
 
 void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration timeout,
                                      DoneCallback done) {
-  const GarbageGateway garbage{dependencies_.caller, dependencies_.copy.GetShardCount(),
-                               dependencies_.cluster_id};
+  const GarbageGateway garbage{dependencies_.caller, dependencies_.copy,
+                               dependencies_.copy.GetShardCount(), dependencies_.cluster_id};
   if (const ShardId shard = std::max(request.relay().shard(), request.migrate().destination());
       shard > garbage.shard_count) {
     const Status error = request.has_relay() ? MakeMissingShardError(shard)

@@ -6,7 +6,7 @@
 #include "base/errors.h"
 #include "controller/call_reply.h"
 #include "protocol/garbage_messages.h"
-#include "protocol/shard.pb.h"
+#include "shard/coordination/history_check.h"
 
 namespace ridgeway {
 namespace {
@@ -23,10 +23,11 @@ constexpr uint32_t kMaxBatchLocationCount = 100'000;
 constexpr uint32_t kMinWindowSize = 2;
 constexpr uint32_t kMaxWindowSize = 128;
 
-void CallShard(raft::GroupCaller& caller, const pb::GarbageRequest& request,
+void CallShard(const GarbageGateway& gateway, const pb::GarbageRequest& request,
                absl::AnyInvocable<void(pb::GarbageReply)> done) {
   pb::ShardRequest call;
   *call.mutable_garbage() = request;
+  *call.mutable_history() = DescribeCall(gateway.cluster, request.shard());
   auto on_reply = [shard = request.shard(),
                    done = std::move(done)](const Result<std::string_view>& bytes) mutable {
     Result<pb::GarbageReply> result = ParseCallReply<pb::GarbageReply>(bytes);
@@ -41,12 +42,12 @@ void CallShard(raft::GroupCaller& caller, const pb::GarbageRequest& request,
     done(std::move(reply));
   };
   const bool returns_page = request.read_limit() > 0 || request.has_list_from();
-  caller.Call(request.shard(), call.SerializeAsString(),
-              returns_page ? PeerPriority::kBulk : PeerPriority::kUrgent, kShardTimeout,
-              std::move(on_reply));
+  gateway.caller.Call(request.shard(), call.SerializeAsString(),
+                      returns_page ? PeerPriority::kBulk : PeerPriority::kUrgent, kShardTimeout,
+                      std::move(on_reply));
 }
 
-void CallShards(raft::GroupCaller& caller, const std::vector<pb::GarbageRequest>& requests,
+void CallShards(const GarbageGateway& gateway, const std::vector<pb::GarbageRequest>& requests,
                 GarbageGateway::Callback done) {
   if (requests.empty()) return done(pb::ControlReply());
   struct Progress {
@@ -57,7 +58,7 @@ void CallShards(raft::GroupCaller& caller, const std::vector<pb::GarbageRequest>
   const auto progress = std::make_shared<Progress>(Progress{{}, requests.size(), std::move(done)});
   for (const pb::GarbageRequest& request : requests) {
     pb::GarbageReply* slot = progress->reply.mutable_garbage()->add_replies();
-    CallShard(caller, request, [progress, slot](pb::GarbageReply reply) {
+    CallShard(gateway, request, [progress, slot](pb::GarbageReply reply) {
       *slot = std::move(reply);
       if (--progress->pending_count == 0) progress->done(std::move(progress->reply));
     });
@@ -109,7 +110,7 @@ class BatchReader : public std::enable_shared_from_this<BatchReader> {
     pb::GarbageRequest request;
     request.set_shard(shard);
     request.set_read_limit(limit);
-    CallShard(gateway_.caller, request,
+    CallShard(gateway_, request,
               [self = shared_from_this(),
                handler = std::move(handler)](const pb::GarbageReply& reply) mutable {
                 if (reply.error() != 0) self->failure_ = GetReplyStatus(reply);
@@ -182,7 +183,7 @@ void GarbageGateway::ForwardRequest(const pb::GarbageRequest& request, Callback 
   for (ShardId shard = first; shard <= (request.shard() == 0 ? shard_count : first); ++shard) {
     requests.emplace_back(request).set_shard(shard);
   }
-  CallShards(caller, requests,
+  CallShards(*this, requests,
              [shard_count = shard_count,
               done = std::move(done)](const Result<pb::ControlReply>& result) mutable {
                for (const pb::GarbageReply& reply : result->garbage().replies()) {
@@ -213,7 +214,7 @@ void GarbageGateway::AcknowledgeBatch(const pb::GarbageReceipt& receipt, Callbac
     request.set_shard(shard);
     *request.mutable_command()->mutable_acknowledge() = shard_range.range();
   }
-  CallShards(caller, requests, RequireAllReplies(std::move(done)));
+  CallShards(*this, requests, RequireAllReplies(std::move(done)));
 }
 
 void GarbageGateway::ConfirmShardCount(Callback done) const {

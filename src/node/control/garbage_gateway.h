@@ -4,6 +4,7 @@
 
 #include "protocol/control.pb.h"
 #include "raft/group_caller.h"
+#include "routing/cluster_view.h"
 
 namespace ridgeway {
 
@@ -24,6 +25,7 @@ struct GarbageGateway {
   void ConfirmShardCount(Callback done) const;
 
   raft::GroupCaller& caller;
+  const ClusterView& cluster;
   ShardId shard_count = 0;
   uint64_t cluster_id = 0;
 };

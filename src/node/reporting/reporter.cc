@@ -9,6 +9,7 @@
 #include "controller/report_table.h"
 #include "controller/reported_quorum.h"
 #include "node/reporting/route_changes.h"
+#include "raft/history.h"
 #include "shard/state/shard_state.h"
 
 namespace ridgeway {
@@ -43,6 +44,7 @@ std::string SerializeStableContent(pb::NodeReport report) {
   report.clear_map_version();
   for (pb::GroupReport& group : *report.mutable_groups()) {
     group.mutable_observation()->clear_applied_index();
+    group.clear_history();
   }
   return report.SerializeAsString();
 }
@@ -158,6 +160,7 @@ pb::NodeReport Reporter::CreateReport() {
     observation.mutable_voters()->Assign(membership.voters.begin(), membership.voters.end());
     observation.mutable_learners()->Assign(membership.learners.begin(), membership.learners.end());
     SetVoterReplacement(membership, observation);
+    group_report.set_history(raft::EncodeHistory(group.GetHistory()));
     if (member->replica != nullptr) *group_report.mutable_summary() = member->replica->GetSummary();
   }
   for (const raft::GroupStatus& status : dependencies_.replicas.host().GetGroupStatuses()) {

@@ -52,6 +52,15 @@ GroupStatus HostedReplica::GetStatus() const {
       .read_round_count = state.read_round_count};
 }
 
+std::vector<LogPosition> HostedReplica::GetHistory() const {
+  constexpr size_t kEarlierSkipCount = 8;  // A fork starts with a skip.
+  const ReplicaState& state = GetState();
+  std::vector<LogPosition> history = state.ListTermBoundaries(
+      state.commit_index, kRecentTermBoundaryCount + 2 * kEarlierSkipCount);
+  history.push_back(state.GetCommittedPosition());
+  return history;
+}
+
 Consensus& HostedReplica::UpdateConsensus() {
   if (!std::exchange(is_flush_scheduled_, true)) GetHost().ScheduleFlush(GetState().group);
   return consensus_;

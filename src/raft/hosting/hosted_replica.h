@@ -45,6 +45,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   uint64_t GetTerm() const override { return GetState().term; }
   LogIndex GetAppliedIndex() const override { return GetState().conditions.applied_index; }
   const Membership& GetMembership() const override { return committed_membership_; }
+  std::vector<LogPosition> GetHistory() const override;
   Status Propose(std::string_view command, ProposalPriority priority) override;
   void OpenProposalBatch() override;
   size_t GetUnappliedBytes() const override;

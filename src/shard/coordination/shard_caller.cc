@@ -1,6 +1,7 @@
 #include "shard/coordination/shard_caller.h"
 
 #include "shard/coordination/call_encoding.h"
+#include "shard/coordination/history_check.h"
 
 namespace ridgeway {
 namespace {
@@ -21,8 +22,12 @@ struct ShardCaller::RoutedCall {
 
 void ShardCaller::Call(ShardId shard, const pb::ShardRequest& request, Duration timeout,
                        ShardReplyCallback done, PeerPriority priority) {
+  std::string encoded = SerializeWithFeatureVersion(request, context_.state);
+  pb::ShardRequest history_field;  // The parser merges it too.
+  *history_field.mutable_history() = DescribeCall(context_, shard);
+  history_field.AppendToString(&encoded);
   context_.node.caller.Call(
-      shard, SerializeWithFeatureVersion(request, context_.state), priority, timeout,
+      shard, std::move(encoded), priority, timeout,
       guard_.Wrap([this, done = std::move(done)](const Result<std::string_view>& bytes) mutable {
         pb::ShardReply reply;
         if (!bytes.ok() || !reply.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) {

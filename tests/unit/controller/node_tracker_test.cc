@@ -15,6 +15,7 @@ class DiscardingGroup final : public raft::Group {
   uint64_t GetTerm() const override { return 1; }
   LogIndex GetAppliedIndex() const override { return 0; }
   const raft::Membership& GetMembership() const override { return membership_; }
+  std::vector<raft::LogPosition> GetHistory() const override { return {}; }
   Status Propose(std::string_view /*command*/, raft::ProposalPriority /*priority*/) override {
     return {};
   }
