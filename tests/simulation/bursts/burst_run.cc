@@ -233,7 +233,12 @@ class BurstRun {
                   : "");
   }
 
-  void SendHotRead() { LookUpFile(BurstClass::kHotRead, kHotReadShard); }
+  void SendHotRead() {
+    const Duration interval = FromSeconds(options_.hot_read_move_s);
+    const uint64_t move_count = interval == 0s ? 0 : (simulator_.Now() - burst_start_) / interval;
+    LookUpFile(BurstClass::kHotRead,
+               (kHotReadShard - 1 + 3 * move_count) % options_.node_count + 1);
+  }
 
   void WriteCheckpointFile() {
     const std::string path = fmt::format("/data-2/checkpoint/part-{}", ++file_count_);

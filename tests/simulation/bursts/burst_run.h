@@ -32,6 +32,7 @@ struct BurstOptions {
   double background_load = 0.25;  // For each node: 15 lookups to 1 write, over all shards.
   double checkpoint_load = 0;     // Writes into one new directory. A third are renames.
   double hot_read_load = 0;       // Lookups of the files of one directory.
+  double hot_read_move_s = 0;     // If set, they move to another shard at this interval.
   double surge_load = 0;          // More background traffic, for each node.
   BurstLoss loss = BurstLoss::kNone;
   double burst_s = 2;

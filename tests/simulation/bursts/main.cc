@@ -44,6 +44,7 @@ int Main(int argument_count, char** arguments) {
   app.add_option("--background", options.background_load, "Mixed load on each node");
   app.add_option("--checkpoint", options.checkpoint_load, "Writes into one new directory");
   app.add_option("--hot-read", options.hot_read_load, "Lookups in one directory");
+  app.add_option("--hot-read-move-seconds", options.hot_read_move_s, "Moves them to another shard");
   app.add_option("--surge", options.surge_load, "More mixed load on each node");
   app.add_option("--burst-seconds", options.burst_s);
   app.add_option("--recovery-seconds", options.recovery_s);
