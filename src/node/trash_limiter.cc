@@ -59,6 +59,7 @@ void TrashLimiter::EnforceLimits(const std::vector<raft::GroupStatus>& groups, i
     const Replica* replica = member->replica.get();
     if (replica == nullptr) continue;
     replica->trash_index().Refresh();
+    ObserveIncarnation(*replica);
     const std::optional<uint64_t> max_state_bytes =
         std::exchange(member->context->requested_state_bytes, std::nullopt);
     if (!member->group->IsLeader() || !replica->state().name_space.HasTrash()) continue;
@@ -216,11 +217,22 @@ void TrashLimiter::RequestSmallerSnapshot(const RefusedSnapshot& snapshot, uint6
   });
 }
 
+void TrashLimiter::ObserveIncarnation(const Replica& replica) {
+  const uint64_t incarnation = replica.state().recovery.incarnation();
+  if (incarnation == 0) return;
+  auto& recovery = recoveries_[replica.state().shard()];
+  if (recovery.first != incarnation) recovery = {incarnation, loop_.Now()};
+}
+
 // The watermark trails the issue time by five minutes, in which a jump of most clocks can be
 // undone.
 void TrashLimiter::SelectExpiredTrees(const Replica& replica) {
-  const std::optional<TimeBounds> bounds = time_.GetWallTimeBounds(loop_.Now());
+  std::optional<TimeBounds> bounds = time_.GetWallTimeBounds(loop_.Now());
   if (!bounds) return;
+  // A recovery restarts the retention through the timestamps, which the last host does not use.
+  if (const auto found = recoveries_.find(replica.state().shard()); found != recoveries_.end()) {
+    bounds->steady_duration = std::min(bounds->steady_duration, loop_.Now() - found->second.second);
+  }
   const int64_t end_us = std::min<int64_t>(
       replica.state().retries.watermark_us() - kTrashRetention / 1us,
       FindExpiredEnd(replica.state().name_space.trash_timestamps(), /*issue_time_us=*/0,

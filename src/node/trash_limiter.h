@@ -53,6 +53,7 @@ class TrashLimiter {
   bool DetectStalledPurges(uint64_t trash_bytes, bool has_shortage);
   void ConfirmReplicas();
   void RequestSmallerSnapshot(const RefusedSnapshot& snapshot, uint64_t excess_bytes);
+  void ObserveIncarnation(const Replica& replica);
   void SelectExpiredTrees(const Replica& replica);
   void SelectByPartitionCount(const Replica& replica);
   void SelectByRequestedSize(const Replica& replica, uint64_t max_state_bytes);
@@ -80,6 +81,8 @@ class TrashLimiter {
   std::map<ShardId, TimePoint> current_shards_;   // The local replica has caught up.
   std::map<ShardId, TimePoint> failed_shards_;    // The leader could not purge.
   std::map<TrashId, TimePoint> selection_times_;  // Of the oldest tree of each recent selection.
+  // Of each recovered shard: its incarnation, and when this node first had a replica of that.
+  std::map<ShardId, std::pair<uint64_t, TimePoint>> recoveries_;
   std::map<ShardId, pb::PurgeTrashRequest> unsent_requests_;
   std::set<ShardId> called_shards_;  // At most one call to each is pending.
   CallbackGuard guard_;

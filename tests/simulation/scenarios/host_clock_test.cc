@@ -1,5 +1,6 @@
 // The nodes of a host share its clock, so they must not outvote or confirm each other.
 
+#include "simulation/scenarios/simulated_recovery.h"
 #include "simulation/scenarios/trash_fixture.h"
 
 namespace ridgeway::simulation {
@@ -438,6 +439,28 @@ TEST_P(LastHostTest, RemovalsAreDatedWhenOtherHostsJoin) {
   EXPECT_EQ(ListTrashedPaths().size(), 1);
   JumpClocks(0, test_.cluster().GetNodeCount(), 25h);
   EXPECT_EQ(CountDeliverableLocations(), 1);
+  EXPECT_THAT(ListTrashedPaths(), IsEmpty());
+}
+
+// The lost log may have restored the trees, although the monotonic clock has run for a day.
+TEST_P(LastHostTest, RecoveryRestartsTheRetentionOfTheTrash) {
+  for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+    RemoveTreeAndFile(fmt::format("/{}", shard));
+  }
+  test_.simulator().RunFor(5s);
+  KillHosts("b");
+  test_.simulator().RunFor(1s);
+  test_.simulator().SkipTime(25h);
+  ASSERT_EQ(SimulatedRecovery(test_.simulator(), test_.cluster()).RecoverAll().message(), "");
+  test_.simulator().RunFor(7min);
+  size_t recovered_count = 0;
+  for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+    recovered_count += test_.FindLeaderState(shard)->recovery.incarnation();
+  }
+  ASSERT_GT(recovered_count, 0);
+  EXPECT_EQ(ListTrashedPaths().size(), recovered_count);
+  test_.simulator().SkipTime(24h);
+  test_.simulator().RunFor(7min);
   EXPECT_THAT(ListTrashedPaths(), IsEmpty());
 }
 
