@@ -27,10 +27,15 @@ def remove_nodes_and_start_others(cluster: LocalCluster, node_numbers: list[int]
     for number in node_numbers:
         directory = cluster.get_node_directory(number)
         directory.rename(directory.with_suffix(".lost"))
+
+    def has_start_failed() -> bool:
+        status = cluster.run("cluster", "start", "--directory", cluster.directory, "--timeout", 2,
+                             expected_status=None).returncode
+        assert status in (0, 1)
+        return status == 1
+
     # A survivor that took the leadership from a stopping node leads until its next quorum check.
-    wait_until(lambda: cluster.run("cluster", "start", "--directory", cluster.directory,
-                                   "--timeout", 2, expected_status=None).returncode == 1,
-               "`cluster start` reports the lost majority")
+    wait_until(has_start_failed, "`cluster start` reports the lost majority", timeout_s=5)
 
 
 @contextmanager

@@ -100,18 +100,24 @@ def assert_garbage_matches(client: ridgeway.Client, models: dict[Release, Any]) 
 
 
 @contextlib.contextmanager
-def run_lifecycle_clients(cluster: MixedCluster) -> Iterator[None]:
-    """Keeps one process of lifecycle_client.py for each release running."""
+def run_lifecycle_clients(cluster: MixedCluster) -> Iterator[list[float]]:
+    """Keeps one process of lifecycle_client.py for each release running.
+
+    At the exit, the yielded list gets the monotonic time of each `unavailable` that a node gave as
+    its final answer. Any other failure of a call is an error.
+    """
+    refusal_times_s: list[float] = []
     cluster.run_with(PREVIOUS, "garbage", "enable", "--delay", 1)
     with contextlib.ExitStack() as stack:
         processes = {release: stack.enter_context(start_lifecycle_client(cluster, release))
                      for release in RELEASES}
-        yield
+        yield refusal_times_s
         models = {}
         for release, process in processes.items():
             output, _ = process.communicate(timeout=300)
             assert process.returncode == 0, f"the client of the {release.name} release has failed"
             models[release] = json.loads(output)
+            refusal_times_s += models[release]["unconfirmed_refusal_times_s"]
     with ridgeway.Client(cluster.config_path, timeout=60) as client:
         for release, model in models.items():
             assert model["refusal_count"] and model["trashed_trees"] and model["released_objects"]

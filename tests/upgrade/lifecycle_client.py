@@ -15,6 +15,7 @@ import json
 import random
 import select
 import sys
+import time
 
 import ridgeway
 
@@ -40,6 +41,7 @@ class Workload:
         self.trashed_trees: dict[str, dict[str, int]] = {}
         self.released_objects: list[int] = []
         self.refusal_count = 0
+        self.unconfirmed_refusal_times_s: list[float] = []
 
     def run_step(self) -> None:
         try:
@@ -59,9 +61,13 @@ class Workload:
             self.count_refusal(error)
 
     def count_refusal(self, error: OSError) -> None:
-        if error.errno != errno.EDQUOT:
+        if error.errno == errno.EDQUOT:
+            self.refusal_count += 1
+        elif str(error.strerror).endswith('": unavailable'):
+            # Without a cause, it is the answer of a 0.2.0 node that cannot confirm a full quota.
+            self.unconfirmed_refusal_times_s.append(time.monotonic())
+        else:
             raise error
-        self.refusal_count += 1
 
     def choose_name(self, tree: str) -> str | None:
         return self.random.choice(list(self.live_trees[tree])) if self.live_trees[tree] else None
@@ -147,6 +153,7 @@ def main() -> None:
     json.dump({"live_trees": workload.live_trees, "trashed_trees": workload.trashed_trees,
                "released_objects": workload.released_objects,
                "refusal_count": workload.refusal_count,
+               "unconfirmed_refusal_times_s": workload.unconfirmed_refusal_times_s,
                "delivered_locations": collector.result()}, sys.stdout)
 
 

@@ -48,7 +48,8 @@ def assert_rollback_is_refused(cluster, node_number):
 def test_upgrade_and_rollback_fail_no_request(tmp_path):
     with run_previous_cluster(tmp_path / "cluster") as cluster:
         previous_version = cluster.wait_for_newest_feature_version()
-        with run_lifecycle_clients(cluster), repeat_bench(cluster, PEAK_COMMANDS) as reports:
+        with (run_lifecycle_clients(cluster) as refusal_times_s,
+              repeat_bench(cluster, PEAK_COMMANDS) as reports):
             cluster.run("admin", "upgrade", "hold")
             for release in (CURRENT, PREVIOUS, CURRENT):
                 roll_cluster(cluster, release)
@@ -61,6 +62,7 @@ def test_upgrade_and_rollback_fail_no_request(tmp_path):
             reports.append(cluster.run_with(PREVIOUS, *get_peak_arguments(4, PEAK_RATE, 3),
                                             program="ridgeway-bench"))
 
+        assert refusal_times_s == []
         for report in reports:
             assert (report["wrong_answers"], report["failures_by_error"]) == (0, {})
             assert report["failed_requests"] == 0 and report["write"]["count"] > 0

@@ -39,7 +39,8 @@ def test_mixed_cluster_keeps_the_guarantees_under_faults(tmp_path):
         previous_version = cluster.wait_for_newest_feature_version()
         create_filler_entries(cluster)
         force_snapshots(cluster, FAILURE_DOMAINS)  # From now on, each new replica needs one.
-        with run_lifecycle_clients(cluster), repeat_bench(cluster, VERIFY_COMMANDS) as reports:
+        with (run_lifecycle_clients(cluster) as refusal_times_s,
+              repeat_bench(cluster, VERIFY_COMMANDS) as reports):
             leader = cluster.get_controller_leader()
             first, second, third = sorted(FAILURE_DOMAINS, key=lambda numbers: leader in numbers)
             crash_nodes(cluster, first, CURRENT)
@@ -66,11 +67,14 @@ def test_mixed_cluster_keeps_the_guarantees_under_faults(tmp_path):
 
             for numbers in (third, second, first):
                 crash_nodes(cluster, numbers, CURRENT)
+            upgrade_time_s = time.monotonic()
             cluster.run("admin", "upgrade", "resume")
             crash_nodes(cluster, [cluster.get_controller_leader()])
             assert cluster.wait_for_newest_feature_version() > previous_version
             crash_nodes(cluster, cluster.get_node_numbers())
 
+        # Only nodes of 0.2.0 fail a write while they cannot confirm a full quota.
+        assert [time_s for time_s in refusal_times_s if time_s > upgrade_time_s] == []
         assert {report["verdict"] for report in reports} == {"passed"}
         assert sum(report["operations"] for report in reports) > 10_000
         assert sum(report["partition_changes"] for report in reports) > 0

@@ -89,6 +89,20 @@ TEST_F(QuotaCeilingTest, EachShardGrowsByItsAllowanceUntilTheOwnerAnswers) {
   EXPECT_EQ(Grow("/team/a", kHeadroom - 2 * kAllowance), kHeadroom - 2 * kAllowance);
 }
 
+TEST_F(QuotaCeilingTest, GrowthBeyondTheAllowanceWaitsForTheOwner) {
+  FillAndSetQuota(0);
+  test_.Create("/outside");
+  SilenceQuotas();
+  ASSERT_EQ(Grow("/team/a"), kAllowance);
+  const Future create = test_.StartCreate("/team/a/waiting");
+  const Future rename = test_.StartRename("/outside", "/team/a/renamed");
+  test_.simulator().RunFor(3s);
+  EXPECT_FALSE(create->has_value() || rename->has_value());
+  test_.UnblockCalls();
+  EXPECT_EQ(test_.Wait(create), kOk);
+  EXPECT_EQ(test_.Wait(rename), kOk);
+}
+
 TEST_F(QuotaCeilingTest, ByteLimitIsDividedToo) {
   SetQuota("/team", {.size_bytes = kHeadroom * (uint64_t{1} << 58)});
   SilenceQuotas();

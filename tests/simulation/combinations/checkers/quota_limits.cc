@@ -26,7 +26,8 @@ class QuotaLimitChecker final : public Feature {
     const std::string& target = call.destination.empty() ? call.path : call.destination;
     if (call.status.code() == ErrorCode::kQuotaExceeded) return CheckRefusal(call, target);
     if (call.operation == "create" && call.status.code() == ErrorCode::kUnavailable &&
-        Now() < call.start_time + 100ms &&
+        (Now() < call.start_time + 100ms ||
+         call.status.message().find("quota's shard") != std::string::npos) &&
         call.status.message().find("remembers") == std::string::npos) {
       return CheckRefusal(call, target);
     }
