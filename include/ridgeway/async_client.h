@@ -23,8 +23,9 @@ using StatusCallback = std::function<void(Status)>;
 using BatchCallback = std::function<void(std::vector<Result<Entry>>)>;
 
 // A list or walk in progress. It fetches a bounded number of pages ahead, in parallel, so the order
-// of entries is unspecified. It is not a snapshot: an entry that exists under one path throughout
-// the scan is returned exactly once. Destroy it before its client, on the loop thread, at any time.
+// of entries is unspecified unless it sorts them. It is not a snapshot: an entry that exists under
+// one path throughout the scan is returned exactly once. Destroy it before its client, on the loop
+// thread, at any time.
 class AsyncScan {
  public:
   virtual ~AsyncScan() = default;
@@ -44,6 +45,9 @@ class AsyncScan {
 //
 // An operation is retried until ClientConfig::timeout. It then fails with unavailable (certainly
 // not applied) or outcome_unknown. A write is never applied twice.
+//
+// Attributes, links, conditional creates, kept locations and seals need feature version 6. In an
+// earlier cluster they fail with version_mismatch. Only ResolvePath follows symbolic links.
 class AsyncClient {
  public:
   // Reads the credentials and resolves the seeds, but sends nothing.
@@ -60,9 +64,17 @@ class AsyncClient {
   // Creates a file. Fails if the parent does not exist, or if the name does without `replace`.
   void Create(std::string_view path, CreateOptions options, ResultCallback<Entry> done);
 
+  // The same as Create with the attribute `link_target`.
+  void CreateSymlink(std::string_view path, std::string_view target, ResultCallback<Entry> done);
+
+  // Delivers the path, without a symbolic link, of the existing entry that `path` leads to. An
+  // absolute target starts at the root of the namespace. Each link is read at its own instant.
+  void ResolvePath(std::string_view path, ResultCallback<std::string> done);
+
   void Mkdir(std::string_view path, const MkdirOptions& options, ResultCallback<Entry> done);
 
-  // Changes a file's attributes, raises its version, and delivers the new entry.
+  // Changes an entry, raises its version, and delivers the new entry. A directory other than the
+  // root takes a modification time, a mode, an owner and user attributes.
   void Update(std::string_view path, UpdateOptions options, ResultCallback<Entry> done);
 
   // Moves a file or directory atomically, and delivers the entry that it replaced, if any.
@@ -98,11 +110,24 @@ class AsyncClient {
   // The children of a directory. Nothing is sent before the first ReadPage.
   std::unique_ptr<AsyncScan> List(std::string_view path, const ListOptions& options = {});
 
+  // The next children of a directory, in an order that depends only on their names and the cluster.
+  // Fails with not_found if the cursor's directory has left `path`.
+  void ListPage(std::string_view path, ListPageOptions options, ResultCallback<DirectoryPage> done);
+
   // Everything below a directory. The shards evaluate the filter in `options`.
   std::unique_ptr<AsyncScan> Walk(std::string_view path, const WalkOptions& options = {});
 
   // Counted on the shards, in parallel.
   void GetDiskUsage(std::string_view path, ResultCallback<DiskUsage> done);
+
+  // Makes a directory and all below it immutable, atomically: writes then fail with read_only. It
+  // and its ancestors can be renamed, but not removed. Seals do not nest. Delivers the id of the
+  // new or the existing seal. This and UnsealTree need a write grant for the directory's parent.
+  void SealTree(std::string_view path, ResultCallback<uint64_t> done);
+  void UnsealTree(std::string_view path, StatusCallback done);
+
+  // Delivers the id of the seal of `path` or of one of its ancestors, if there is one.
+  void GetSeal(std::string_view path, ResultCallback<std::optional<uint64_t>> done);
 
   // Below a directory that has reached a limit, growth fails with quota_exceeded. SetQuota keeps a
   // limit that `limits` lacks. It and ClearQuota need the admin role.

@@ -41,6 +41,8 @@ class Client {
 
   Result<Entry> Lookup(std::string_view path, const LookupOptions& options = {});
   Result<Entry> Create(std::string_view path, CreateOptions options = {});
+  Result<Entry> CreateSymlink(std::string_view path, std::string_view target);
+  Result<std::string> ResolvePath(std::string_view path);
   Result<Entry> Mkdir(std::string_view path, const MkdirOptions& options = {});
   Result<Entry> Update(std::string_view path, UpdateOptions options);
   Result<std::optional<Entry>> Rename(std::string_view source, std::string_view destination,
@@ -60,8 +62,13 @@ class Client {
   std::vector<Result<Entry>> DeleteMany(std::vector<std::string> paths);
 
   std::unique_ptr<Scan> List(std::string_view path, const ListOptions& options = {});
+  Result<DirectoryPage> ListPage(std::string_view path, ListPageOptions options = {});
   std::unique_ptr<Scan> Walk(std::string_view path, const WalkOptions& options = {});
   Result<DiskUsage> GetDiskUsage(std::string_view path);
+
+  Result<uint64_t> SealTree(std::string_view path);
+  Status UnsealTree(std::string_view path);
+  Result<std::optional<uint64_t>> GetSeal(std::string_view path);
 
   Result<Quota> SetQuota(std::string_view path, const QuotaLimits& limits);
   Result<std::optional<Quota>> GetQuota(std::string_view path);

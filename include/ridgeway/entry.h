@@ -2,7 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <vector>
+
+#include "ridgeway/attributes.h"
 
 namespace ridgeway {
 
@@ -20,8 +24,8 @@ struct Location {
   bool operator==(const Location&) const = default;
 };
 
-// The attributes of a file or directory. A directory's attributes never change; its size is 0 and
-// it has no locations.
+// A file or a directory. A symbolic link is a file. A directory's size is 0, it has no locations,
+// and only an update of the directory itself changes it.
 struct Entry {
   uint64_t id = 0;  // Never reused, and stable across rename.
   EntryType type = EntryType::kFile;
@@ -30,7 +34,13 @@ struct Entry {
   // Starts at a value that is particular to the entry, and is raised by each update. Below 2^53.
   uint64_t version = 1;
   std::vector<Location> locations;
+  std::string attribute_block;  // Opaque. Empty if the entry has no optional attribute.
 
+  Attributes GetAttributes() const;
+  std::optional<uint64_t> GetSealId() const;  // Of the root of a sealed tree only.
+
+  bool is_symlink() const;
+  bool is_shared() const;  // Another file may have the same locations, so do not free them.
   bool is_directory() const { return type == EntryType::kDirectory; }
   bool operator==(const Entry&) const = default;
 };

@@ -11,6 +11,8 @@
 // The parameters and results of the operations of Client and AsyncClient.
 namespace ridgeway {
 
+inline constexpr size_t kMaxFollowedLinkCount = 40;
+
 struct LookupOptions {
   // If positive, the result, not_found included, may come from the client's cache, and was current
   // at most this long ago. It always reflects this client's completed writes.
@@ -22,21 +24,30 @@ struct CreateOptions {
   std::vector<Location> locations;
   std::optional<int64_t> mtime_ns;  // Default: the cluster's wall time.
   bool replace = false;  // Replace an existing file instead of failing. The new file has a new id.
+  // Requires `replace`. Fail with not_found or version_mismatch unless a file has this version.
+  std::optional<uint64_t> if_version;
+  Attributes attributes;  // The new file inherits none from a file that it replaces.
 };
 
 struct MkdirOptions {
   bool parents = false;             // Create missing ancestors.
   bool exist_ok = false;            // Return an existing directory. An existing file is an error.
   std::optional<int64_t> mtime_ns;  // Not applied to ancestors.
+  Attributes attributes;            // Not applied to ancestors, or to an existing directory.
 };
 
-// An absent size or absent locations keep their value. An absent `mtime_ns` becomes the cluster's
-// wall time, except that an update of the locations alone keeps it.
+// An absent size, absent locations and each absent attribute keep their value. An absent `mtime_ns`
+// becomes the cluster's wall time, except that an update of only the locations, or of attributes
+// other than the link target, keeps it.
 struct UpdateOptions {
   std::optional<uint64_t> size;
   std::optional<std::vector<Location>> locations;
   std::optional<int64_t> mtime_ns;
   std::optional<uint64_t> if_version;  // Fail with version_mismatch if the version differs.
+  // User attributes replace all earlier ones. Only a symbolic link takes a link target.
+  Attributes attributes;
+  bool removes_absent_attributes = false;  // Except for a link target.
+  std::vector<Location> kept_locations;    // See DeleteOptions.
 };
 
 struct RenameOptions {
@@ -46,6 +57,8 @@ struct RenameOptions {
 
 struct DeleteOptions {
   std::optional<uint64_t> if_version;  // Fail with version_mismatch if the version differs.
+  // These do not enter the garbage queue, because another file takes them over.
+  std::vector<Location> kept_locations;
 };
 
 struct RemoveTreeOptions {
@@ -65,12 +78,31 @@ struct RestoreOptions {
   std::optional<std::string> destination;  // Default: TrashedTree::path.
 };
 
+// One of `count` disjoint sets of a directory's children, of about equal size. In one cluster, the
+// part of a child depends only on its name.
+struct ListPart {
+  uint32_t index = 0;
+  uint32_t count = 1;
+};
+
 struct ListOptions {
   uint64_t limit = 0;  // The maximum number of entries. 0: no limit.
+  ListPart part;
+  std::string prefix;  // Only the names that start with it.
+  bool sort = false;   // By name, bytewise. The client first reads all entries into its memory.
+};
+
+struct ListPageOptions {
+  std::string cursor;     // Of the previous page, whose `part` and `prefix` must be repeated.
+  uint64_t limit = 1000;  // The maximum number of entries. At least 1.
+  ListPart part;
+  std::string prefix;
 };
 
 struct WalkOptions {
   std::optional<uint32_t> server;  // Only files that have a location on this storage server.
+  ListPart part;                   // Only these children of the root, and all below them.
+  bool sort = false;  // By path, bytewise. The client first reads all entries into its memory.
 };
 
 // One item of CreateMany.
@@ -97,6 +129,11 @@ struct NamedEntry {
 };
 
 using EntryPage = std::vector<NamedEntry>;
+
+struct DirectoryPage {
+  EntryPage entries;   // Fewer than the limit, and possibly none, only in the last page.
+  std::string cursor;  // Opaque, and valid in any client of the cluster. Empty in the last page.
+};
 
 // A sum of file sizes. Each has up to 64 bits, so two of them can overflow a uint64_t.
 using ByteTotal = __uint128_t;

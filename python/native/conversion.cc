@@ -4,13 +4,10 @@
 #include <pybind11/stl.h>
 
 #include "base/prefetch.h"
+#include "native/attributes.h"
 
 namespace ridgeway::python {
 namespace {
-
-std::string Describe(py::handle value) {
-  return py::str(StealOrRaise(CallInterpreter(PyObject_Repr, value.ptr())));
-}
 
 // A single path is iterable too, and would be taken for a list of one-letter paths.
 void RequireCollection(py::handle items, const char* parameter) {
@@ -19,7 +16,8 @@ void RequireCollection(py::handle items, const char* parameter) {
   }
 }
 
-UpdateOptions ToUpdateOptions(const py::dict& fields) {
+// Unless `replace` is null, it is a key too.
+UpdateOptions ToUpdateOptions(const py::dict& fields, bool* replace = nullptr) {
   UpdateOptions options;
   for (const auto& [key, value] : fields) {
     const auto has_name = [&key = key](const char* name) {
@@ -34,13 +32,26 @@ UpdateOptions ToUpdateOptions(const py::dict& fields) {
     } else if (has_name("mtime_ns")) {
       if (!value.is_none()) options.mtime_ns = PyLong_AsLongLong(value.ptr());
       if (PyErr_Occurred() != nullptr) throw py::error_already_set();
-    } else {
+    } else if (replace != nullptr && has_name("replace")) {
+      *replace = value.cast<bool>();
+    } else if (!PyUnicode_Check(key.ptr()) ||
+               !SetAttribute(ToPath(key).bytes, value, options.attributes)) {
       throw py::type_error(
-          "the keys of an update are size, locations, mtime_ns and if_version, not " +
-          Describe(key));
+          fmt::format("the keys of {} are size, locations, mtime_ns, if_version, {}mode, uid, gid, "
+                      "user_attributes, layout and link_target, not {}",
+                      replace != nullptr ? "a file" : "an update",
+                      replace != nullptr ? "replace, " : "", Describe(key)));
     }
   }
   return options;
+}
+
+CreateOptions ToCreateOptions(const py::dict& fields) {
+  bool replace = false;
+  UpdateOptions options = ToUpdateOptions(fields, &replace);
+  return {options.size.value_or(0), std::move(options.locations).value_or(std::vector<Location>()),
+          options.mtime_ns,         replace,
+          options.if_version,       std::move(options.attributes)};
 }
 
 // Returns the bytes of an ASCII str, which need no encoding.
@@ -61,6 +72,10 @@ void PrefetchLaterItem(py::handle items, size_t index) {
 }
 
 }  // namespace
+
+std::string Describe(py::handle value) {
+  return py::str(StealOrRaise(CallInterpreter(PyObject_Repr, value.ptr())));
+}
 
 Path ToPath(py::handle path) {
   if (const auto ascii = ViewAscii(path)) return {std::string(*ascii)};
@@ -132,6 +147,16 @@ std::vector<Location> ToLocations(py::handle locations) {
   return result;
 }
 
+ListPart ToListPart(py::handle part) {
+  if (part.is_none()) return {};
+  if (!py::isinstance<py::sequence>(part) || py::len(part) != 2) {
+    throw py::type_error("part must be a pair (index, count), not " + Describe(part));
+  }
+  const auto pair = py::reinterpret_borrow<py::sequence>(part);
+  return {static_cast<uint32_t>(ToUnsigned(pair[0], "the part index", UINT32_MAX)),
+          static_cast<uint32_t>(ToUnsigned(pair[1], "the part count", UINT32_MAX))};
+}
+
 std::vector<NewFile> ToNewFiles(py::handle files) {
   RequireCollection(files, "files");
   std::vector<NewFile> result;
@@ -144,6 +169,10 @@ std::vector<NewFile> ToNewFiles(py::handle files) {
     if (fields.size() != 2 && fields.size() != 3) {
       throw py::type_error("a file must be a path, (path, size) or (path, size, locations), not " +
                            Describe(file));
+    }
+    if (fields.size() == 2 && py::isinstance<py::dict>(fields[1])) {
+      result.push_back({ToPath(fields[0]).bytes, ToCreateOptions(fields[1])});
+      return;
     }
     result.push_back({ToPath(fields[0]).bytes, {.size = ToUnsigned(fields[1], "size")}});
     if (fields.size() == 3) result.back().options.locations = ToLocations(fields[2]);

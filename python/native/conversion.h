@@ -27,6 +27,9 @@ std::vector<std::string> ToPaths(py::handle paths);
 PackedStrings PackPaths(py::handle paths);
 py::object FromPath(std::string_view path, bool is_bytes);
 
+// The repr of `value`, for an error message.
+std::string Describe(py::handle value);
+
 // Each raises TypeError or ValueError with a message that names `parameter`.
 uint64_t ToUnsigned(py::handle value, const char* parameter, uint64_t max_value = UINT64_MAX);
 std::optional<uint64_t> ToOptionalUnsigned(py::handle value, const char* parameter,
@@ -35,7 +38,11 @@ Duration ToDuration(double seconds, const char* parameter);
 
 std::vector<Location> ToLocations(py::handle locations);
 
-// Each item is a path, or a tuple (path, size) or (path, size, locations).
+// None, or a pair (index, count).
+ListPart ToListPart(py::handle part);
+
+// Each item is a path, a tuple (path, size) or (path, size, locations), or a pair of a path and a
+// dict with the keyword arguments of `create`.
 std::vector<NewFile> ToNewFiles(py::handle files);
 
 // Each item is a pair of a path and a dict with the keyword arguments of `update`.

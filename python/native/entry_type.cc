@@ -4,6 +4,7 @@
 #include <array>
 #include <span>
 
+#include "native/attributes.h"
 #include "protocol/frame.h"
 
 namespace ridgeway::python {
@@ -140,16 +141,24 @@ py::object CompareEntries(py::handle self, py::handle other) {
 }
 
 py::str FormatEntry(py::handle self) {
+  py::list attributes;
+  for (const char* name : {"mode", "uid", "gid", "link_target", "layout", "user_attributes"}) {
+    const py::object value = self.attr(name);
+    if (value.is_none() || value.equal(py::dict())) continue;
+    attributes.append(
+        py::str(name == std::string_view("mode") ? ", {}={:#o}" : ", {}={!r}").format(name, value));
+  }
   return py::str(
              "Entry(name={0.name!r}, id={0.id}, type={0.type!r}, size={0.size}, "
-             "mtime_ns={0.mtime_ns}, version={0.version}, locations={0.locations})")
-      .format(self);
+             "mtime_ns={0.mtime_ns}, version={0.version}, locations={0.locations}{1})")
+      .format(self, py::str("").attr("join")(attributes));
 }
 
 py::tuple GetState(py::handle self) {
   const Entry& entry = CastToEntryObject(self).entry;
   return py::make_tuple(entry.id, entry.is_directory(), entry.size, entry.mtime_ns, entry.version,
-                        self.attr("locations"), self.attr("name"));
+                        self.attr("locations"), self.attr("name"),
+                        py::bytes(entry.attribute_block));
 }
 
 void SetFields(EntryObject& object, Entry entry, const std::optional<Path>& name) {
@@ -167,7 +176,9 @@ void RestoreState(py::handle self, const py::tuple& state) {
              .size = state[2].cast<uint64_t>(),
              .mtime_ns = state[3].cast<int64_t>(),
              .version = state[4].cast<uint64_t>(),
-             .locations = ToLocations(state[5])},
+             .locations = ToLocations(state[5]),
+             // A pickle of release 0.2.0 ends before it.
+             .attribute_block = state.size() > 7 ? state[7].cast<std::string>() : ""},
             state[6].is_none() ? std::nullopt : std::optional(ToPath(state[6])));
 }
 
@@ -214,6 +225,8 @@ void BindEntry(py::module_& module) {
                           py::make_tuple(self.get_type()), GetState(self));
   });
   add_method("__setstate__", RestoreState);
+  AddAttributeProperties(
+      entry_class, [](py::handle self) -> const Entry& { return CastToEntryObject(self).entry; });
   module.attr("Entry") = entry_class;
   entry_type = reinterpret_cast<PyTypeObject*>(entry_class.release().ptr());
   py::object location_class = py::module_::import("ridgeway._types").attr("Location");
@@ -236,8 +249,8 @@ py::list FromEncodedEntries(const PackedStrings& entries) {
   std::vector<Location> locations;  // Their buffer is reused.
   for (size_t index = 0; index < entries.size(); ++index) {
     py::object object = py::none();
-    if (ByteReader reader(entries[index]); !reader.empty()) {
-      if (!DecodeEntry(reader, entry))
+    if (!entries[index].empty()) {
+      if (!DecodeReplyEntry(entries[index], entry))
         RaiseError(Status(ErrorCode::kCorruption, "lookup: malformed reply"));
       locations.swap(entry.locations);
       object = StealOrRaise(AllocateEntryObject(std::ssize(locations)));

@@ -6,6 +6,7 @@
 
 #include "client/calls/batch.h"
 #include "client/client_core.h"
+#include "native/attributes.h"
 #include "native/backend.h"
 #include "native/config.h"
 #include "native/conversion.h"
@@ -29,6 +30,28 @@ py::object ConvertResult(Result<std::optional<Entry>> result, const Path& path) 
 py::object ConvertResult(const Status& status, const Path& path) {
   if (!status.ok()) RaiseError(status, &path);
   return py::none();
+}
+
+py::object ConvertResult(const Result<std::string>& resolved_path, const Path& path) {
+  return FromPath(GetValueOrRaise(resolved_path, &path), path.is_bytes);
+}
+
+py::object ConvertResult(const Result<uint64_t>& seal_id, const Path& path) {
+  return py::cast(GetValueOrRaise(seal_id, &path));
+}
+
+py::object ConvertResult(const Result<std::optional<uint64_t>>& seal_id, const Path& path) {
+  return py::cast(GetValueOrRaise(seal_id, &path));
+}
+
+py::object ConvertResult(Result<DirectoryPage> result, const Path& path) {
+  DirectoryPage page = GetValueOrRaise(std::move(result), &path);
+  py::list entries;
+  for (NamedEntry& child : page.entries) {
+    entries.append(FromEntry(std::move(child.entry), Path{std::move(child.name), path.is_bytes}));
+  }
+  return CallPython("ridgeway._types", "Page", entries,
+                    page.cursor.empty() ? py::object(py::none()) : py::bytes(page.cursor));
 }
 
 py::int_ FromByteTotal(ByteTotal size_bytes) { return py::str(fmt::to_string(size_bytes)); }
@@ -106,27 +129,33 @@ py::object Lookup(Backend& backend, py::handle path_object, double max_staleness
 }
 
 py::object Create(Backend& backend, py::handle path_object, py::handle size, py::handle locations,
-                  std::optional<int64_t> mtime_ns, bool replace) {
-  const CreateOptions options{ToOptionalUnsigned(size, "size").value_or(0), ToLocations(locations),
-                              mtime_ns, replace};
-  return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
-    client.Create(path, options, std::move(done));
-  });
+                  std::optional<int64_t> mtime_ns, bool replace, py::handle if_version,
+                  const py::tuple& attributes) {
+  CreateOptions options{
+      ToOptionalUnsigned(size, "size").value_or(0), ToLocations(locations),  mtime_ns, replace,
+      ToOptionalUnsigned(if_version, "if_version"), ToAttributes(attributes)};
+  return ExecuteOnPath(
+      backend, path_object,
+      [options = std::move(options)](auto& client, const auto& path, auto done) mutable {
+        client.Create(path, std::move(options), std::move(done));
+      });
 }
 
 py::object Mkdir(Backend& backend, py::handle path_object, bool parents, bool exist_ok,
-                 std::optional<int64_t> mtime_ns) {
+                 std::optional<int64_t> mtime_ns, const py::tuple& attributes) {
+  const MkdirOptions options{parents, exist_ok, mtime_ns, ToAttributes(attributes)};
   return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
-    client.Mkdir(path, {parents, exist_ok, mtime_ns}, std::move(done));
+    client.Mkdir(path, options, std::move(done));
   });
 }
 
 py::object Update(Backend& backend, py::handle path_object, py::handle size, py::handle locations,
-                  std::optional<int64_t> mtime_ns, py::handle if_version) {
+                  std::optional<int64_t> mtime_ns, py::handle if_version,
+                  const py::tuple& attributes) {
   const UpdateOptions options{
       ToOptionalUnsigned(size, "size"),
       locations.is_none() ? std::nullopt : std::optional(ToLocations(locations)), mtime_ns,
-      ToOptionalUnsigned(if_version, "if_version")};
+      ToOptionalUnsigned(if_version, "if_version"), ToAttributes(attributes)};
   return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
     client.Update(path, options, std::move(done));
   });
@@ -146,6 +175,21 @@ py::object Delete(Backend& backend, py::handle path_object, py::handle if_versio
   const DeleteOptions options{ToOptionalUnsigned(if_version, "if_version")};
   return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
     client.Delete(path, options, std::move(done));
+  });
+}
+
+py::object ListPage(Backend& backend, py::handle path_object, py::handle cursor, py::handle limit,
+                    py::handle part, py::handle prefix) {
+  if (!cursor.is_none() && !PyBytes_Check(cursor.ptr())) {
+    throw py::type_error("cursor must be None or bytes, not " + Describe(cursor));
+  }
+  // A truncated file of a stored cursor must not restart the listing.
+  if (!cursor.is_none() && py::len(cursor) == 0) throw py::value_error("cursor must not be empty");
+  const ListPageOptions options{cursor.is_none() ? "" : cursor.cast<std::string>(),
+                                ToUnsigned(limit, "limit"), ToListPart(part),
+                                prefix.is_none() ? "" : ToPath(prefix).bytes};
+  return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
+    client.ListPage(path, options, std::move(done));
   });
 }
 
@@ -313,6 +357,11 @@ PYBIND11_MODULE(_native, module) {
       .def("restore_trash", RestoreTrash)
       .def("purge_trash", PurgeTrash)
       .def("get_disk_usage", ExecuteMethod<&AsyncClient::GetDiskUsage>)
+      .def("resolve_path", ExecuteMethod<&AsyncClient::ResolvePath>)
+      .def("list_page", ListPage)
+      .def("seal_tree", ExecuteMethod<&AsyncClient::SealTree>)
+      .def("unseal_tree", ExecuteMethod<&AsyncClient::UnsealTree>)
+      .def("get_seal", ExecuteMethod<&AsyncClient::GetSeal>)
       .def("lookup_many", LookupMany)
       .def("create_many", WriteMany<ToNewFiles, MakeCreateBatch>)
       .def("update_many", WriteMany<ToFileUpdates, MakeUpdateBatch>)

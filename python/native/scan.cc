@@ -26,8 +26,8 @@ py::list ConvertPage(Result<EntryPage> page, const Path& root, bool is_walk) {
 
 class PythonScan {
  public:
-  PythonScan(std::shared_ptr<Backend> backend, Path root, const ScanOptions& options)
-      : backend_(std::move(backend)), state_(new State{std::move(root), options}) {}
+  PythonScan(std::shared_ptr<Backend> backend, Path root, ScanOptions options)
+      : backend_(std::move(backend)), state_(new State{std::move(root), std::move(options)}) {}
   PythonScan(const PythonScan&) = delete;
   PythonScan& operator=(const PythonScan&) = delete;
 
@@ -73,18 +73,21 @@ class PythonScan {
 
 void BindScan(py::module_& module) {
   py::class_<PythonScan>(module, "Scan").def("read_page", &PythonScan::ReadPage);
-  module.def("start_list", [](std::shared_ptr<Backend> backend, py::handle path, py::handle limit) {
+  module.def("start_list", [](std::shared_ptr<Backend> backend, py::handle path, py::handle limit,
+                              py::handle part, py::handle prefix, bool sort) {
     const std::optional<uint64_t> entry_count = ToOptionalUnsigned(limit, "limit");
     if (entry_count == 0) throw py::value_error("limit must be None or at least 1");
-    return std::make_unique<PythonScan>(std::move(backend), ToPath(path),
-                                        ListOptions{entry_count.value_or(0)});
+    return std::make_unique<PythonScan>(
+        std::move(backend), ToPath(path),
+        ListOptions{entry_count.value_or(0), ToListPart(part),
+                    prefix.is_none() ? "" : ToPath(prefix).bytes, sort});
   });
-  module.def("start_walk",
-             [](std::shared_ptr<Backend> backend, py::handle path, py::handle server) {
-               return std::make_unique<PythonScan>(
-                   std::move(backend), ToPath(path),
-                   WalkOptions{ToOptionalUnsigned(server, "server", UINT32_MAX)});
-             });
+  module.def("start_walk", [](std::shared_ptr<Backend> backend, py::handle path, py::handle server,
+                              py::handle part, bool sort) {
+    return std::make_unique<PythonScan>(
+        std::move(backend), ToPath(path),
+        WalkOptions{ToOptionalUnsigned(server, "server", UINT32_MAX), ToListPart(part), sort});
+  });
 }
 
 }  // namespace ridgeway::python

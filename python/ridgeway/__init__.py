@@ -9,7 +9,8 @@ from ridgeway._async_client import AsyncClient
 from ridgeway._client import Client
 from ridgeway._errors import OutcomeUnknownError, UnavailableError, VersionMismatchError
 from ridgeway._native import Entry, __version__
-from ridgeway._types import DiskUsage, GarbageBatch, Location, Quota, Statistics, TrashedTree
+from ridgeway._types import (DiskUsage, GarbageBatch, Layout, Location, Page, Quota, Statistics,
+                             TrashedTree)
 
 __all__ = [
     "AsyncClient",
@@ -17,8 +18,10 @@ __all__ = [
     "DiskUsage",
     "Entry",
     "GarbageBatch",
+    "Layout",
     "Location",
     "OutcomeUnknownError",
+    "Page",
     "Quota",
     "Statistics",
     "TrashedTree",

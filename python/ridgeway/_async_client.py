@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import os
 import threading
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable
@@ -12,8 +13,9 @@ from ridgeway import _native
 from ridgeway._base_client import BaseClient
 from ridgeway._native import AsyncBackend, Entry
 from ridgeway._scans import AsyncScanIterator
-from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, Locations, NewFile, Path,
-                             Quota, Statistics, TrashedTree)
+from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, LayoutArgument, Locations,
+                             NewFile, Page, Part, Path, Quota, Statistics, TrashedTree,
+                             UserAttributes)
 
 
 class _Connection:
@@ -106,21 +108,37 @@ class AsyncClient(BaseClient[_Connection]):
         return await self._run_operation(AsyncBackend.lookup_many, paths, max_staleness or 0)
 
     async def create(self, path: Path, size: int | None = None, locations: Locations = None,
-                     mtime_ns: int | None = None, replace: bool = False) -> Entry:
+                     mtime_ns: int | None = None, replace: bool = False, *,
+                     if_version: int | None = None, mode: int | None = None, uid: int | None = None,
+                     gid: int | None = None, user_attributes: UserAttributes = None,
+                     layout: LayoutArgument = None, link_target: Path | None = None) -> Entry:
         return await self._run_operation(AsyncBackend.create, path, size, locations, mtime_ns,
-                                         replace)
+                                         replace, if_version,
+                                         (mode, uid, gid, user_attributes, layout, link_target))
+
+    async def create_symlink(self, path: Path, target: Path, replace: bool = False) -> Entry:
+        return await self.create(path, replace=replace, link_target=os.fspath(target))
+
+    async def resolve_path(self, path: Path) -> Any:
+        return await self._run_operation(AsyncBackend.resolve_path, path)
 
     async def create_many(self, files: Iterable[NewFile]) -> List[Entry | OSError]:
         return await self._run_operation(AsyncBackend.create_many, files)
 
     async def mkdir(self, path: Path, parents: bool = False, exist_ok: bool = False,
-                    mtime_ns: int | None = None) -> Entry:
-        return await self._run_operation(AsyncBackend.mkdir, path, parents, exist_ok, mtime_ns)
+                    mtime_ns: int | None = None, *, mode: int | None = None, uid: int | None = None,
+                    gid: int | None = None, user_attributes: UserAttributes = None) -> Entry:
+        return await self._run_operation(AsyncBackend.mkdir, path, parents, exist_ok, mtime_ns,
+                                         (mode, uid, gid, user_attributes))
 
     async def update(self, path: Path, size: int | None = None, locations: Locations = None,
-                     mtime_ns: int | None = None, if_version: int | None = None) -> Entry:
+                     mtime_ns: int | None = None, if_version: int | None = None, *,
+                     mode: int | None = None, uid: int | None = None, gid: int | None = None,
+                     user_attributes: UserAttributes = None, layout: LayoutArgument = None,
+                     link_target: Path | None = None) -> Entry:
         return await self._run_operation(AsyncBackend.update, path, size, locations, mtime_ns,
-                                         if_version)
+                                         if_version,
+                                         (mode, uid, gid, user_attributes, layout, link_target))
 
     async def update_many(self, updates: Iterable[FileUpdate]) -> List[Entry | OSError]:
         return await self._run_operation(AsyncBackend.update_many, updates)
@@ -151,16 +169,33 @@ class AsyncClient(BaseClient[_Connection]):
     async def purge_trash(self, trash_id: str) -> None:
         await self._run_operation(AsyncBackend.purge_trash, trash_id)
 
-    def list(self, path: Path, limit: int | None = None) -> AsyncIterator[Entry]:
+    def list(self, path: Path, limit: int | None = None, *, part: Part = None,
+             prefix: Path | None = None, sort: bool = False) -> AsyncIterator[Entry]:
         connection = self._get_connection()
-        return connection.iterate_scan(_native.start_list(connection.backend, path, limit))
+        return connection.iterate_scan(
+            _native.start_list(connection.backend, path, limit, part, prefix, sort))
 
-    def walk(self, path: Path, server: int | None = None) -> AsyncIterator[tuple[Any, Entry]]:
+    async def list_page(self, path: Path, cursor: bytes | None = None, limit: int = 1000,
+                        part: Part = None, prefix: Path | None = None) -> Page:
+        return await self._run_operation(AsyncBackend.list_page, path, cursor, limit, part, prefix)
+
+    def walk(self, path: Path, server: int | None = None, *, part: Part = None,
+             sort: bool = False) -> AsyncIterator[tuple[Any, Entry]]:
         connection = self._get_connection()
-        return connection.iterate_scan(_native.start_walk(connection.backend, path, server))
+        return connection.iterate_scan(
+            _native.start_walk(connection.backend, path, server, part, sort))
 
     async def get_disk_usage(self, path: Path) -> DiskUsage:
         return await self._run_operation(AsyncBackend.get_disk_usage, path)
+
+    async def seal_tree(self, path: Path) -> int:
+        return await self._run_operation(AsyncBackend.seal_tree, path)
+
+    async def unseal_tree(self, path: Path) -> None:
+        await self._run_operation(AsyncBackend.unseal_tree, path)
+
+    async def get_seal(self, path: Path) -> int | None:
+        return await self._run_operation(AsyncBackend.get_seal, path)
 
     async def set_quota(self, path: Path, entries: int | None = None,
                         bytes: int | None = None) -> Quota:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 from collections.abc import Iterable, Iterator
 from typing import Any, List
 
@@ -9,8 +10,9 @@ from ridgeway import _native
 from ridgeway._base_client import BaseClient
 from ridgeway._native import Entry
 from ridgeway._scans import ScanIterator
-from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, Locations, NewFile, Path,
-                             Quota, Statistics, TrashedTree)
+from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, LayoutArgument, Locations,
+                             NewFile, Page, Part, Path, Quota, Statistics, TrashedTree,
+                             UserAttributes)
 
 
 class Client(BaseClient[_native.BlockingBackend]):
@@ -42,26 +44,54 @@ class Client(BaseClient[_native.BlockingBackend]):
         return self._get_connection().lookup_many(paths, max_staleness or 0)
 
     def create(self, path: Path, size: int | None = None, locations: Locations = None,
-               mtime_ns: int | None = None, replace: bool = False) -> Entry:
-        """Creates a file in an existing directory. Only `replace` accepts an existing file."""
-        return self._get_connection().create(path, size, locations, mtime_ns, replace)
+               mtime_ns: int | None = None, replace: bool = False, *,
+               if_version: int | None = None, mode: int | None = None, uid: int | None = None,
+               gid: int | None = None, user_attributes: UserAttributes = None,
+               layout: LayoutArgument = None, link_target: Path | None = None) -> Entry:
+        """Creates a file in an existing directory. Only `replace` accepts an existing file.
+
+        With `if_version`, the replaced file must exist and have that version.
+        """
+        return self._get_connection().create(path, size, locations, mtime_ns, replace, if_version,
+                                             (mode, uid, gid, user_attributes, layout, link_target))
+
+    def create_symlink(self, path: Path, target: Path, replace: bool = False) -> Entry:
+        """Creates a file whose `link_target` is `target`, which need not exist."""
+        return self.create(path, replace=replace, link_target=os.fspath(target))
+
+    def resolve_path(self, path: Path) -> Any:
+        """Follows all symbolic links of `path`, and returns the path of the existing entry.
+
+        No other method follows a link. The result is bytes if `path` is, and otherwise str.
+        """
+        return self._get_connection().resolve_path(path)
 
     def create_many(self, files: Iterable[NewFile]) -> List[Entry | OSError]:
         """Creates independent files, each a path, (path, size) or (path, size, locations).
 
+        An item may also be a path and a dict of the arguments of `create`.
         Returns each file's entry or error, in order; an item's error is not raised.
         """
         return self._get_connection().create_many(files)
 
     def mkdir(self, path: Path, parents: bool = False, exist_ok: bool = False,
-              mtime_ns: int | None = None) -> Entry:
+              mtime_ns: int | None = None, *, mode: int | None = None, uid: int | None = None,
+              gid: int | None = None, user_attributes: UserAttributes = None) -> Entry:
         """Creates a directory. `exist_ok` accepts an existing directory, but not a file."""
-        return self._get_connection().mkdir(path, parents, exist_ok, mtime_ns)
+        return self._get_connection().mkdir(path, parents, exist_ok, mtime_ns,
+                                            (mode, uid, gid, user_attributes))
 
     def update(self, path: Path, size: int | None = None, locations: Locations = None,
-               mtime_ns: int | None = None, if_version: int | None = None) -> Entry:
-        """Changes a file and raises its version. A `size` or `locations` of None is kept."""
-        return self._get_connection().update(path, size, locations, mtime_ns, if_version)
+               mtime_ns: int | None = None, if_version: int | None = None, *,
+               mode: int | None = None, uid: int | None = None, gid: int | None = None,
+               user_attributes: UserAttributes = None, layout: LayoutArgument = None,
+               link_target: Path | None = None) -> Entry:
+        """Changes an entry and raises its version. A size, locations or attribute of None is kept.
+
+        `user_attributes` replace all earlier ones.
+        """
+        return self._get_connection().update(path, size, locations, mtime_ns, if_version,
+                                             (mode, uid, gid, user_attributes, layout, link_target))
 
     def update_many(self, updates: Iterable[FileUpdate]) -> List[Entry | OSError]:
         """Changes independent files. Each item is a path and a dict of the arguments of `update`.
@@ -106,21 +136,47 @@ class Client(BaseClient[_native.BlockingBackend]):
         """Removes a tree from the trash permanently."""
         self._get_connection().purge_trash(trash_id)
 
-    def list(self, path: Path, limit: int | None = None) -> Iterator[Entry]:
-        """Lazily yields up to `limit` children, each with its `name`, in no particular order."""
-        return ScanIterator(_native.start_list(self._get_connection(), path, limit).read_page)
+    def list(self, path: Path, limit: int | None = None, *, part: Part = None,
+             prefix: Path | None = None, sort: bool = False) -> Iterator[Entry]:
+        """Lazily yields up to `limit` children, each with its `name`, in no particular order.
 
-    def walk(self, path: Path, server: int | None = None) -> Iterator[tuple[Any, Entry]]:
+        `part` is (index, count), and selects one of `count` disjoint sets. Each name starts with
+        `prefix`. With `sort`, all are read first, and yielded in the bytewise order of their names.
+        """
+        scan = _native.start_list(self._get_connection(), path, limit, part, prefix, sort)
+        return ScanIterator(scan.read_page)
+
+    def list_page(self, path: Path, cursor: bytes | None = None, limit: int = 1000,
+                  part: Part = None, prefix: Path | None = None) -> Page:
+        """Returns the next children. Any client of the cluster can continue from their cursor."""
+        return self._get_connection().list_page(path, cursor, limit, part, prefix)
+
+    def walk(self, path: Path, server: int | None = None, *, part: Part = None,
+             sort: bool = False) -> Iterator[tuple[Any, Entry]]:
         """Lazily yields (path, entry) for everything below `path`, in no particular order.
 
         With `server`, yields only the files that have a location on that storage server. The paths
-        are bytes if `path` is, and otherwise str.
+        are bytes if `path` is, and otherwise str. `part` divides the children of `path` as for
+        `list`, and `sort` orders the paths.
         """
-        return ScanIterator(_native.start_walk(self._get_connection(), path, server).read_page)
+        scan = _native.start_walk(self._get_connection(), path, server, part, sort)
+        return ScanIterator(scan.read_page)
 
     def get_disk_usage(self, path: Path) -> DiskUsage:
         """Counts everything below a directory, on the shards."""
         return self._get_connection().get_disk_usage(path)
+
+    def seal_tree(self, path: Path) -> int:
+        """Makes a directory and all below it immutable, and returns the id of its seal."""
+        return self._get_connection().seal_tree(path)
+
+    def unseal_tree(self, path: Path) -> None:
+        """Removes the seal of a directory, if it has one."""
+        self._get_connection().unseal_tree(path)
+
+    def get_seal(self, path: Path) -> int | None:
+        """Returns the id of the seal of `path` or of one of its ancestors."""
+        return self._get_connection().get_seal(path)
 
     def set_quota(self, path: Path, entries: int | None = None, bytes: int | None = None) -> Quota:
         """Limits all that is below a directory. A limit of None is kept. Needs the admin role."""

@@ -29,6 +29,8 @@ _ERRORS: dict[str, tuple[type[OSError], int]] = {
     "permission_denied": (OSError, errno.EACCES),
     "no_space": (OSError, errno.ENOSPC),
     "quota_exceeded": (OSError, errno.EDQUOT),
+    "read_only": (OSError, errno.EROFS),
+    "link_loop": (OSError, errno.ELOOP),
     "version_mismatch": (VersionMismatchError, errno.ESTALE),
     "unavailable": (UnavailableError, errno.EAGAIN),
     "outcome_unknown": (OutcomeUnknownError, errno.ETIMEDOUT),

@@ -2,12 +2,38 @@
 
 import os
 from collections.abc import Iterable
-from typing import Any, NamedTuple, Optional, Union
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Optional, Union
+
+if TYPE_CHECKING:
+    from ridgeway._native import Entry
 
 Path = Union[str, bytes, "os.PathLike[str]", "os.PathLike[bytes]"]
 Locations = Optional[Iterable[tuple[int, int]]]
-NewFile = Union[Path, tuple[Path, int], tuple[Path, int, Locations]]
+NewFile = Union[Path, tuple[Path, int], tuple[Path, int, Locations], tuple[Path, dict[str, Any]]]
 FileUpdate = tuple[Path, dict[str, Any]]
+Part = Optional[tuple[int, int]]  # The index and the count.
+UserAttributes = Optional[dict[str, bytes]]
+LayoutKind = Literal["copies", "concatenation", "stripes"]
+
+
+class Layout(NamedTuple):
+    """How the objects of a file make up its contents.
+
+    With "stripes" and N locations, block B of `stripe_bytes` is block B // N of the object B % N.
+    """
+
+    kind: LayoutKind
+    stripe_bytes: int = 0
+
+
+LayoutArgument = Union[Layout, LayoutKind, None]
+
+
+class Page(NamedTuple):
+    """Some children of a directory. `cursor` leads to the next page, or is None at the end."""
+
+    entries: list["Entry"]
+    cursor: Optional[bytes]
 
 
 class Location(NamedTuple):

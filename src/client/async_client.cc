@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "base/attribute_block.h"
+#include "base/errors.h"
 #include "base/path.h"
 #include "client/calls/batch.h"
 #include "client/client_core.h"
+#include "client/scans/sorted_scan.h"
 #include "client/scans/tree_scan.h"
 #include "client/trash.h"
 #include "protocol/namespace.pb.h"
@@ -12,16 +15,15 @@
 namespace ridgeway {
 namespace {
 
-Result<Entry> DecodeReplyEntry(const Call& call, const Reply& reply) {
-  ByteReader reader(reply.entry);
+Result<Entry> GetReplyEntry(const Call& call, const Reply& reply) {
   Entry entry;
-  if (!DecodeEntry(reader, entry)) return MakeMalformedReplyError(call);
+  if (!DecodeReplyEntry(reply.entry, entry)) return MakeMalformedReplyError(call);
   return entry;
 }
 
 Result<Entry> GetEntryResult(const Call& call, const Reply& reply) {
   if (reply.error != ErrorCode::kOk) return MakeCallError(call, reply);
-  return DecodeReplyEntry(call, reply);
+  return GetReplyEntry(call, reply);
 }
 
 // The type is part of the one entry that was read, so the check is atomic with the lookup.
@@ -46,6 +48,59 @@ Result<Call*> CreateCallWithLocations(ClientCore& core, Operation operation, std
   return call;
 }
 
+// The owning form of Extensions.
+struct WriteExtensions {
+  uint32_t flags = 0;
+  std::string fields;
+
+  void AttachTo(Call& call) const {
+    if (flags == 0) return;
+    call.argument = fields;
+    call.request.extensions = {flags, call.argument};
+  }
+};
+
+// Adds kKeptLocationsExtension to `flags` if there are `kept_locations`.
+Result<WriteExtensions> EncodeExtensions(uint32_t flags, const Attributes& attributes,
+                                         const std::vector<Location>& kept_locations = {}) {
+  WriteExtensions extensions{flags};
+  if ((flags & kAttributesExtension) != 0) {
+    RIDGEWAY_ASSIGN_OR_RETURN(block, EncodeAttributes(attributes));
+    AppendBytes(block, extensions.fields);
+  }
+  if (kept_locations.empty()) return extensions;
+  if (kept_locations.size() > kMaxLocationCount) {
+    return MakeArgumentError("there are {} kept_locations; the limit is {}", kept_locations.size(),
+                             kMaxLocationCount);
+  }
+  extensions.flags |= kKeptLocationsExtension;
+  AppendBytes(EncodeLocationList(kept_locations), extensions.fields);
+  return extensions;
+}
+
+// Calls `start` with `path`, `extensions` and `done`, if `extensions` are valid and the cluster
+// supports them. `start` is called at once if that is known.
+template <typename Start>
+void StartExtendedWrite(ClientCore& core, Operation operation, std::string_view path,
+                        Result<WriteExtensions> extensions, ResultCallback<Entry> done,
+                        Start start) {
+  const auto add_context = [operation](std::string_view path, const Status& error) {
+    return AddOperationName(operation, AddContext(QuoteText(path), error));
+  };
+  if (!extensions.ok())
+    return core.DeliverLater(std::move(done), add_context(path, extensions.status()));
+  const std::string_view feature =
+      (extensions->flags & kAttributesExtension) == 0
+          ? "keeping a location for another file"
+          : "an attribute, a symbolic link, a conditional create or an update of a directory";
+  core.cluster_properties().RequireFeatureVersion(
+      kAttributeFeatureVersion, feature,
+      [add_context, path = std::string(path), extensions = *std::move(extensions),
+       done = std::move(done), start = std::move(start)](const Status& status) mutable {
+        status.ok() ? start(path, extensions, std::move(done)) : done(add_context(path, status));
+      });
+}
+
 // Invalidates the cache whatever the result: an error too is newer than the cached lease.
 template <typename Completion>
 void StartWrite(ClientCore& core, Call& call, Completion done) {
@@ -65,9 +120,89 @@ void StartEntryWrite(ClientCore& core, Call& call, ResultCallback<Entry> done) {
     Result<Entry> entry = GetEntryResult(call, reply);
     if (entry.ok() && call.request.operation == Operation::kCreate) {
       entry->locations = std::move(call.request.locations);
+      if (call.request.extensions.flags != 0) {
+        entry->attribute_block =
+            AttributeFields::ParseValid(*call.request.extensions.GetField(kAttributesExtension))
+                .Encode();
+      }
     }
     call.entry_callback(std::move(entry));
   });
+}
+
+void StartCreate(ClientCore& core, std::string_view path, CreateOptions& options,
+                 const WriteExtensions& extensions, ResultCallback<Entry> done) {
+  const Result<Call*> call =
+      CreateCallWithLocations(core, Operation::kCreate, path, std::move(options.locations));
+  if (!call.ok()) return core.DeliverLater(std::move(done), call.status());
+  (*call)->request.size = options.size;
+  (*call)->request.mtime_ns = options.mtime_ns;
+  (*call)->request.replace = options.replace;
+  (*call)->request.if_version = options.if_version;
+  extensions.AttachTo(**call);
+  StartEntryWrite(core, **call, std::move(done));
+}
+
+void StartDelete(ClientCore& core, std::string_view path, std::optional<uint64_t> if_version,
+                 const WriteExtensions& extensions, ResultCallback<Entry> done) {
+  const Result<Call*> call = core.CreateCall(Operation::kDelete, path);
+  if (!call.ok()) return core.DeliverLater(std::move(done), call.status());
+  (*call)->request.if_version = if_version;
+  extensions.AttachTo(**call);
+  StartEntryWrite(core, **call, std::move(done));
+}
+
+void FinishUpdate(ClientCore& core, Call& call, const Reply& reply);
+
+void StartUpdate(ClientCore& core, std::string_view path, UpdateOptions& options,
+                 const WriteExtensions& extensions, ResultCallback<Entry> done) {
+  const Result<Call*> call =
+      CreateCallWithLocations(core, Operation::kUpdate, path, std::move(options.locations));
+  if (!call.ok()) return core.DeliverLater(std::move(done), call.status());
+  Request& request = (*call)->request;
+  request.size = options.size;
+  request.mtime_ns = options.mtime_ns;
+  // Neither moving a file's data nor a change of its mode modifies the file.
+  request.keeps_mtime = (request.has_locations || extensions.flags != 0) && !options.size &&
+                        !options.attributes.link_target;
+  request.if_version = options.if_version;
+  extensions.AttachTo(**call);
+  (*call)->entry_callback = std::move(done);
+  StartWrite(core, **call,
+             [&core](Call& call, const Reply& reply) { FinishUpdate(core, call, reply); });
+}
+
+void StartExtendedUpdate(ClientCore& core, std::string_view path, UpdateOptions options,
+                         uint32_t flags, ResultCallback<Entry> done) {
+  Result<WriteExtensions> encoded =
+      EncodeExtensions(flags, options.attributes, options.kept_locations);
+  StartExtendedWrite(core, Operation::kUpdate, path, std::move(encoded), std::move(done),
+                     [&core, options = std::move(options)](std::string_view path,
+                                                           const WriteExtensions& extensions,
+                                                           ResultCallback<Entry> done) mutable {
+                       StartUpdate(core, path, options, extensions, std::move(done));
+                     });
+}
+
+// An update without attributes is first sent as release 0.2.0 would send it. Two of its refusals
+// show that it needs an extension.
+void FinishUpdate(ClientCore& core, Call& call, const Reply& reply) {
+  Request& request = call.request;
+  const bool is_plain = request.extensions.flags == 0 && !request.size;
+  if (is_plain && reply.error == ErrorCode::kIsDirectory && request.mtime_ns &&
+      !request.has_locations && !IsRootPath(call.path)) {
+    return StartExtendedUpdate(core, call.path,
+                               {.mtime_ns = request.mtime_ns, .if_version = request.if_version},
+                               kAttributesExtension, std::move(call.entry_callback));
+  }
+  if (is_plain && reply.error == ErrorCode::kReadOnly && request.has_locations &&
+      !request.mtime_ns && !request.requires_directory) {
+    UpdateOptions options{.locations = std::move(request.locations),
+                          .if_version = request.if_version};
+    return StartUpdate(core, call.path, options, {kRelocationExtension},
+                       std::move(call.entry_callback));
+  }
+  call.entry_callback(GetEntryResult(call, reply));
 }
 
 // With a `trash_record`, the tree moves to the trash.
@@ -117,16 +252,24 @@ void StartCachedLookup(ClientCore& core, std::string_view path, Duration max_sta
 // An ancestor that another client removes again could keep mkdir going for ever.
 constexpr int kMaxAncestorRoundCount = 8;
 
+struct MkdirParameters {
+  bool parents = false;
+  bool exist_ok = false;
+  std::optional<int64_t> mtime_ns;
+  WriteExtensions extensions;
+};
+
 // Tries `path` first: its parent usually exists, and then no ancestor's shard is involved.
-void StartMkdir(ClientCore& core, std::string_view path, const MkdirOptions& options,
+void StartMkdir(ClientCore& core, std::string_view path, const MkdirParameters& options,
                 int round_count, ResultCallback<Entry> done) {
   const Result<Call*> call = core.CreateCall(Operation::kMkdir, path);
   if (!call.ok()) return core.DeliverLater(std::move(done), call.status());
   (*call)->request.mtime_ns = options.mtime_ns;
+  options.extensions.AttachTo(**call);
   (*call)->entry_callback = std::move(done);
   StartWrite(core, **call, [&core, options, round_count](Call& call, const Reply& reply) {
     if (reply.error == ErrorCode::kExists && options.exist_ok) {
-      Result<Entry> entry = DecodeReplyEntry(call, reply);
+      Result<Entry> entry = GetReplyEntry(call, reply);
       if (entry.ok() && entry->is_directory()) return call.entry_callback(std::move(entry));
     }
     if (reply.error != ErrorCode::kNotFound || !options.parents || IsRootPath(call.path) ||
@@ -166,30 +309,45 @@ void AsyncClient::Lookup(std::string_view path, const LookupOptions& options,
 }
 
 void AsyncClient::Create(std::string_view path, CreateOptions options, ResultCallback<Entry> done) {
-  const Result<Call*> call =
-      CreateCallWithLocations(*core_, Operation::kCreate, path, std::move(options.locations));
-  if (!call.ok()) return core_->DeliverLater(std::move(done), call.status());
-  (*call)->request.size = options.size;
-  (*call)->request.mtime_ns = options.mtime_ns;
-  (*call)->request.replace = options.replace;
-  StartEntryWrite(*core_, **call, std::move(done));
+  if (options.attributes.empty() && !options.if_version) {
+    return StartCreate(*core_, path, options, {}, std::move(done));
+  }
+  Result<WriteExtensions> encoded =
+      options.if_version && !options.replace
+          ? MakeArgumentError("if_version requires replace")
+          : EncodeExtensions(kAttributesExtension, options.attributes);
+  StartExtendedWrite(
+      *core_, Operation::kCreate, path, std::move(encoded), std::move(done),
+      [this, options = std::move(options)](std::string_view path, const WriteExtensions& extensions,
+                                           ResultCallback<Entry> done) mutable {
+        StartCreate(*core_, path, options, extensions, std::move(done));
+      });
+}
+
+void AsyncClient::CreateSymlink(std::string_view path, std::string_view target,
+                                ResultCallback<Entry> done) {
+  Create(path, {.attributes = {.link_target = std::string(target)}}, std::move(done));
 }
 
 void AsyncClient::Mkdir(std::string_view path, const MkdirOptions& options,
                         ResultCallback<Entry> done) {
-  StartMkdir(*core_, path, options, 0, std::move(done));
+  MkdirParameters parameters{options.parents, options.exist_ok, options.mtime_ns};
+  if (options.attributes.empty()) return StartMkdir(*core_, path, parameters, 0, std::move(done));
+  StartExtendedWrite(*core_, Operation::kMkdir, path,
+                     EncodeExtensions(kAttributesExtension, options.attributes), std::move(done),
+                     [this, parameters](std::string_view path, const WriteExtensions& extensions,
+                                        ResultCallback<Entry> done) mutable {
+                       parameters.extensions = extensions;
+                       StartMkdir(*core_, path, parameters, 0, std::move(done));
+                     });
 }
 
 void AsyncClient::Update(std::string_view path, UpdateOptions options, ResultCallback<Entry> done) {
-  const Result<Call*> call =
-      CreateCallWithLocations(*core_, Operation::kUpdate, path, std::move(options.locations));
-  if (!call.ok()) return core_->DeliverLater(std::move(done), call.status());
-  (*call)->request.size = options.size;
-  (*call)->request.mtime_ns = options.mtime_ns;
-  // Moving a file's data does not modify the file.
-  (*call)->request.keeps_mtime = (*call)->request.has_locations && !options.size;
-  (*call)->request.if_version = options.if_version;
-  StartEntryWrite(*core_, **call, std::move(done));
+  uint32_t flags = options.attributes.empty() ? 0U : kAttributesExtension;
+  if (options.removes_absent_attributes) flags = kAttributesExtension | kAttributeRemovalExtension;
+  if (flags == 0 && options.kept_locations.empty())
+    return StartUpdate(*core_, path, options, {}, std::move(done));
+  StartExtendedUpdate(*core_, path, std::move(options), flags, std::move(done));
 }
 
 void AsyncClient::Rename(std::string_view source, std::string_view destination,
@@ -219,10 +377,15 @@ void AsyncClient::Delete(std::string_view path, ResultCallback<Entry> done) {
 
 void AsyncClient::Delete(std::string_view path, const DeleteOptions& options,
                          ResultCallback<Entry> done) {
-  const Result<Call*> call = core_->CreateCall(Operation::kDelete, path);
-  if (!call.ok()) return core_->DeliverLater(std::move(done), call.status());
-  (*call)->request.if_version = options.if_version;
-  StartEntryWrite(*core_, **call, std::move(done));
+  if (options.kept_locations.empty())
+    return StartDelete(*core_, path, options.if_version, {}, std::move(done));
+  StartExtendedWrite(
+      *core_, Operation::kDelete, path, EncodeExtensions(0, {}, options.kept_locations),
+      std::move(done),
+      [this, if_version = options.if_version](
+          std::string_view path, const WriteExtensions& extensions, ResultCallback<Entry> done) {
+        StartDelete(*core_, path, if_version, extensions, std::move(done));
+      });
 }
 
 void AsyncClient::Rmdir(std::string_view path, StatusCallback done) {
@@ -267,11 +430,15 @@ void AsyncClient::DeleteMany(std::vector<std::string> paths, BatchCallback done)
 }
 
 std::unique_ptr<AsyncScan> AsyncClient::List(std::string_view path, const ListOptions& options) {
-  return CreateListScan(*core_, path, options);
+  if (!options.sort) return CreateListScan(*core_, path, options);
+  return CreateSortedScan(
+      *core_, CreateListScan(*core_, path, {.part = options.part, .prefix = options.prefix}),
+      options.limit);
 }
 
 std::unique_ptr<AsyncScan> AsyncClient::Walk(std::string_view path, const WalkOptions& options) {
-  return CreateWalkScan(*core_, path, options);
+  std::unique_ptr<AsyncScan> scan = CreateWalkScan(*core_, path, options);
+  return options.sort ? CreateSortedScan(*core_, std::move(scan), /*limit=*/0) : std::move(scan);
 }
 
 void AsyncClient::GetDiskUsage(std::string_view path, ResultCallback<DiskUsage> done) {

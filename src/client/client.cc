@@ -71,6 +71,16 @@ Result<Entry> Client::Create(std::string_view path, CreateOptions options) {
   });
 }
 
+Result<Entry> Client::CreateSymlink(std::string_view path, std::string_view target) {
+  return driver_->Await<Result<Entry>>(
+      [&](AsyncClient& client, const auto& done) { client.CreateSymlink(path, target, done); });
+}
+
+Result<std::string> Client::ResolvePath(std::string_view path) {
+  return driver_->Await<Result<std::string>>(
+      [&](AsyncClient& client, const auto& done) { client.ResolvePath(path, done); });
+}
+
 Result<Entry> Client::Mkdir(std::string_view path, const MkdirOptions& options) {
   return driver_->Await<Result<Entry>>(
       [&](AsyncClient& client, const auto& done) { client.Mkdir(path, options, done); });
@@ -146,6 +156,12 @@ std::unique_ptr<Scan> Client::List(std::string_view path, const ListOptions& opt
       driver_, [&](AsyncClient& client) { return client.List(path, options); });
 }
 
+Result<DirectoryPage> Client::ListPage(std::string_view path, ListPageOptions options) {
+  return driver_->Await<Result<DirectoryPage>>([&](AsyncClient& client, const auto& done) {
+    client.ListPage(path, std::move(options), done);
+  });
+}
+
 std::unique_ptr<Scan> Client::Walk(std::string_view path, const WalkOptions& options) {
   return std::make_unique<BlockingScan>(
       driver_, [&](AsyncClient& client) { return client.Walk(path, options); });
@@ -154,6 +170,21 @@ std::unique_ptr<Scan> Client::Walk(std::string_view path, const WalkOptions& opt
 Result<DiskUsage> Client::GetDiskUsage(std::string_view path) {
   return driver_->Await<Result<DiskUsage>>(
       [&](AsyncClient& client, const auto& done) { client.GetDiskUsage(path, done); });
+}
+
+Result<uint64_t> Client::SealTree(std::string_view path) {
+  return driver_->Await<Result<uint64_t>>(
+      [&](AsyncClient& client, const auto& done) { client.SealTree(path, done); });
+}
+
+Status Client::UnsealTree(std::string_view path) {
+  return driver_->Await<Status>(
+      [&](AsyncClient& client, const auto& done) { client.UnsealTree(path, done); });
+}
+
+Result<std::optional<uint64_t>> Client::GetSeal(std::string_view path) {
+  return driver_->Await<Result<std::optional<uint64_t>>>(
+      [&](AsyncClient& client, const auto& done) { client.GetSeal(path, done); });
 }
 
 Result<Quota> Client::SetQuota(std::string_view path, const QuotaLimits& limits) {

@@ -30,6 +30,10 @@ std::string_view GetOperationName(Operation operation) {
       return "rename";
     case Operation::kRemoveTree:
       return "remove_tree";
+    case Operation::kSeal:
+      return "seal_tree";
+    case Operation::kUnseal:
+      return "unseal_tree";
     case Operation::kReleaseResults:
     case Operation::kCheckSpace:
     case Operation::kControl:
@@ -54,6 +58,10 @@ std::string_view DescribeError(const Request& request, ErrorCode code) {
     case ErrorCode::kNotEmpty:
       return "the directory is not empty";
     case ErrorCode::kInvalidArgument:
+      if (request.operation == Operation::kUpdate) {
+        return "only a symbolic link takes a link_target, and it takes no size, locations or "
+               "layout";
+      }
       return "the root cannot be removed or renamed, and a directory cannot move into itself";
     case ErrorCode::kNameTooLong:
       static_assert(kMaxRenamedPathBytes == 32768);
@@ -61,9 +69,15 @@ std::string_view DescribeError(const Request& request, ErrorCode code) {
     case ErrorCode::kPermissionDenied:
       return "the credentials do not grant this access";
     case ErrorCode::kNoSpace:
+      if (request.operation == Operation::kSeal)
+        return "the shard has too many partitions, or no memory left";
       return "the shard has no memory or disk space left";
     case ErrorCode::kQuotaExceeded:
       return "a directory above it has reached its quota";
+    case ErrorCode::kReadOnly:
+      return ChangesSeal(request.operation)
+                 ? "a directory above or below it is sealed, and seals do not nest"
+                 : "it would change or remove a sealed tree";
     case ErrorCode::kVersionMismatch:
       return "the entry's version differs from if_version";
     default:

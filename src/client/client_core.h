@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/calls/dispatcher.h"
+#include "client/cluster_properties.h"
 #include "client/lookup_cache.h"
 
 namespace ridgeway {
@@ -23,6 +24,7 @@ class ClientCore {
     lookup_cache_.SetClusterNumber(dispatcher_.cluster_change_count());
     return lookup_cache_;
   }
+  ClusterPropertyCache& cluster_properties() { return cluster_properties_; }
   ClientStatistics& statistics() { return statistics_; }
 
   // The number of write batches, or of lookup batches, that have not ended.
@@ -74,6 +76,7 @@ class ClientCore {
   const size_t max_path_bytes_;
   ClientStatistics statistics_;
   Dispatcher dispatcher_;
+  ClusterPropertyCache cluster_properties_{dispatcher_};
   CallbackGuard guard_;
 };
 

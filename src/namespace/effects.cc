@@ -7,7 +7,13 @@
 namespace ridgeway {
 namespace {
 
-enum class EffectKind : uint8_t { kPut = 0, kErase = 1, kDiscard = 2, kDetach = 3 };
+enum class EffectKind : uint8_t {
+  kPut = 0,
+  kErase = 1,
+  kDiscard = 2,
+  kDetach = 3,
+  kPutWithAttributes = 4
+};
 
 void AppendEffectHeader(EffectKind kind, const EntryKey& key, std::string& effects) {
   AppendFixed(kind, effects);
@@ -19,10 +25,13 @@ void AppendEffectHeader(EffectKind kind, const EntryKey& key, std::string& effec
 }  // namespace
 
 void AppendPutEffect(const EntryKey& key, const StoredEntry& entry, std::string& effects) {
-  AppendEffectHeader(EffectKind::kPut, key, effects);
+  const std::string& block = entry.attributes.attribute_block;
+  AppendEffectHeader(block.empty() ? EffectKind::kPut : EffectKind::kPutWithAttributes, key,
+                     effects);
   AppendVarint(entry.children_key, effects);
   AppendVarint(entry.nesting_bytes << 1 | (entry.delegated ? 1 : 0), effects);
   AppendEntry(entry.attributes, effects);
+  if (!block.empty()) AppendBytes(block, effects);
 }
 
 void AppendEraseEffect(const EntryKey& key, std::string& effects) {
@@ -44,12 +53,15 @@ void ReplayEffects(std::string_view effects, EntryStore& store) {
     const EntryKey key{reader.ReadVarint(), reader.ReadFixed<NameHash>(), reader.ReadBytes()};
     RIDGEWAY_CHECK(reader.ok());
     switch (kind) {
-      case EffectKind::kPut: {
+      case EffectKind::kPut:
+      case EffectKind::kPutWithAttributes: {
         entry.children_key = reader.ReadVarint();
         const uint64_t directory_bits = reader.ReadVarint();
         entry.delegated = (directory_bits & 1) != 0;
         entry.nesting_bytes = directory_bits >> 1;
         RIDGEWAY_CHECK(DecodeEntry(reader, entry.attributes));
+        if (kind == EffectKind::kPutWithAttributes)
+          entry.attributes.attribute_block = reader.ReadBytes();
         store.Put(key, entry);
         break;
       }

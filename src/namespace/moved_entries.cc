@@ -11,6 +11,7 @@ namespace {
 // Limits the cost of one apply to about 200 us, and a prepare message to about 100 KiB.
 constexpr size_t kMaxCarriedEntryCount = 256;
 constexpr size_t kMaxCarriedLocationCount = 4096;
+constexpr size_t kMaxCarriedAttributeBytes = 16 << 10;
 
 }  // namespace
 
@@ -18,10 +19,13 @@ void ReadCarriedChunk(SubtreeReader& reader,
                       absl::FunctionRef<void(const EntryKey&, const StoredEntry&)> visitor) {
   size_t entry_count = 0;
   size_t location_count = 0;
+  size_t attribute_bytes = 0;
   reader.Read([&](const EntryKey& key, const StoredEntry& entry) {
     visitor(key, entry);
     location_count += entry.attributes.locations.size();
-    return ++entry_count <= kMaxCarriedEntryCount && location_count <= kMaxCarriedLocationCount;
+    attribute_bytes += entry.attributes.attribute_block.size();
+    return ++entry_count <= kMaxCarriedEntryCount && location_count <= kMaxCarriedLocationCount &&
+           attribute_bytes <= kMaxCarriedAttributeBytes;
   });
 }
 

@@ -46,7 +46,10 @@ Partition Partition::FromProto(const pb::Partition& message) {
                       .created_by_rename = message.created_by_rename(),
                       .outgoing = {message.export_transaction(), message.export_effect_count(),
                                    message.export_held()},
-                      .nesting_bytes = static_cast<uint16_t>(message.nesting_bytes())};
+                      .nesting_bytes = static_cast<uint16_t>(message.nesting_bytes()),
+                      .directory_update_count = message.directory_update_count(),
+                      .directory_attribute_block = message.directory_attribute_block(),
+                      .seal_id = message.seal_id()};
   ApplyBoundaryChanges(message.boundaries(), partition.boundaries);
   if (message.has_quota()) partition.quota = message.quota();
   return partition;
@@ -68,6 +71,9 @@ pb::Partition Partition::ToProtoWithoutBoundaries(ShardId shard) const {
   message.set_export_effect_count(outgoing.effect_count);
   message.set_export_held(outgoing.held);
   message.set_nesting_bytes(nesting_bytes);
+  message.set_directory_update_count(directory_update_count);
+  message.set_directory_attribute_block(directory_attribute_block);
+  message.set_seal_id(seal_id);
   if (quota) *message.mutable_quota() = *quota;
   return message;
 }

@@ -50,6 +50,10 @@ struct Partition {
   // The changes of the usage in `quota` that this replica has applied. Not persistent.
   uint64_t usage_increase_count = 0;
   uint64_t usage_decrease_count = 0;
+  // With `mtime_ns`, these repeat the directory's entry. See directory_change.h.
+  uint64_t directory_update_count = 0;
+  std::string directory_attribute_block;
+  uint64_t seal_id = 0;  // Of the directory or an ancestor, or 0.
 
   static Partition FromProto(const pb::Partition& message);
   pb::Partition ToProto(ShardId shard) const;
@@ -61,8 +65,14 @@ struct Partition {
   pb::Quota DescribeQuota() const;
 
   Entry GetDirectoryAttributes() const {
-    return {.id = directory_id, .type = EntryType::kDirectory, .mtime_ns = mtime_ns};
+    return {.id = directory_id,
+            .type = EntryType::kDirectory,
+            .mtime_ns = mtime_ns,
+            .version = directory_update_count + 1,
+            .attribute_block = directory_attribute_block};
   }
+
+  bool IsSealRoot() const { return seal_id != 0 && GetDirectoryAttributes().GetSealId(); }
 
   // Each takes an absolute path inside the partition.
   Boundary& GetBoundary(std::string_view path);

@@ -28,7 +28,10 @@ Partition& DelegateDirectory(Namespace& name_space, EntrySlot& slot, bool keeps_
                   .directory_id = slot.entry.attributes.id,
                   .directory_key = slot.entry.children_key,
                   .mtime_ns = slot.entry.attributes.mtime_ns,
-                  .nesting_bytes = std::exchange(slot.entry.nesting_bytes, 0)};
+                  .nesting_bytes = std::exchange(slot.entry.nesting_bytes, 0),
+                  .directory_update_count = slot.entry.attributes.version - 1,
+                  .directory_attribute_block = slot.entry.attributes.attribute_block,
+                  .seal_id = IsBugInjected("split_drops_seal") ? 0 : parent.seal_id};
   child.quota = SplitQuotaState(name_space.tree(), parent, {child.directory_key});
   const std::string start = std::string(GetRelativePath(slot.path, parent.prefix)) + '/';
   for (auto iterator = parent.boundaries.lower_bound(start);

@@ -15,7 +15,12 @@ enum AttributeFlag : uint8_t {
   kKeepsMtime = 16,
   kReplaces = 32,
 };
-enum ReadFlag : uint8_t { kAllowsRelay = 1, kHasHotShardDigest = 2, kHasReadExtensions = 4 };
+enum ReadFlag : uint8_t {
+  kAllowsRelay = 1,
+  kHasHotShardDigest = 2,
+  kHasReadExtensions = 4,
+  kAcceptsAttributes = 8
+};
 enum WriteFlag : uint8_t {
   kObeysFences = 1,
   kRequiresDirectory = 2,
@@ -117,6 +122,7 @@ void AppendReadHeader(const Request& request, std::string& frame) {
   const bool has_digest = request.hot_shard_digest != HotShardDigest();
   frame.push_back(static_cast<char>((request.allows_relay ? kAllowsRelay : 0) |
                                     (has_digest ? kHasHotShardDigest : 0) |
+                                    (request.accepts_attributes ? kAcceptsAttributes : 0) |
                                     (request.extensions.flags != 0 ? kHasReadExtensions : 0)));
   if (has_digest) AppendFixed(request.hot_shard_digest, frame);
   if (request.extensions.flags != 0) AppendExtensions(request.extensions, frame);
@@ -125,6 +131,7 @@ void AppendReadHeader(const Request& request, std::string& frame) {
 void DecodeReadHeader(ByteReader& reader, Request& request) {
   const auto flags = reader.ReadFixed<uint8_t>();
   request.allows_relay = (flags & kAllowsRelay) != 0;
+  request.accepts_attributes = (flags & kAcceptsAttributes) != 0;
   request.hot_shard_digest =
       (flags & kHasHotShardDigest) ? reader.ReadFixed<HotShardDigest>() : HotShardDigest();
   request.extensions = (flags & kHasReadExtensions) ? DecodeExtensions(reader) : Extensions();
@@ -169,6 +176,31 @@ void DecodeWriteHeader(ByteReader& reader, Request& request) {
 }
 
 }  // namespace
+
+std::optional<std::string_view> Extensions::GetField(uint32_t flag) const {
+  ByteReader reader(fields);
+  std::string_view field;
+  for (uint32_t remaining = flags & kExtensionsWithField; remaining != 0;
+       remaining &= remaining - 1) {
+    const std::string_view bytes = reader.ReadBytes();
+    if ((remaining & -remaining) == flag) field = bytes;
+  }
+  return reader.ok() && reader.empty() ? std::optional(field) : std::nullopt;
+}
+
+std::string EncodeLocationList(const std::vector<Location>& locations) {
+  std::string field;
+  AppendEncoded(kMaxVarintBytes + locations.size() * kMaxLocationBytes, field,
+                [&](char* output) { return EncodeLocations(locations, output); });
+  return field;
+}
+
+std::optional<std::vector<Location>> DecodeLocationList(std::string_view field) {
+  ByteReader reader(field);
+  std::vector<Location> locations;
+  DecodeLocations(reader, locations);
+  return reader.ok() && reader.empty() ? std::optional(std::move(locations)) : std::nullopt;
+}
 
 void AppendRequest(const Request& request, std::string& frame) {
   AppendEncoded(1 + 5 * kMaxVarintBytes + sizeof(NameHash), frame, [&](char* output) {
@@ -222,6 +254,8 @@ bool DecodeRequest(ByteReader& reader, Request& request) {
     case Operation::kLookup:
     case Operation::kDelete:
     case Operation::kRmdir:
+    case Operation::kSeal:
+    case Operation::kUnseal:
       return reader.ok();
     case Operation::kRemoveTree:
       if (request.moves_to_trash) request.payload = reader.ReadBytes();
@@ -296,7 +330,7 @@ bool DecodeReply(ByteReader& reader, Reply& reply) {
   reply.feed_position = (flags & kHasFeed) ? reader.ReadVarint() : 0;
   reply.feed_routes = (flags & kHasFeed) ? reader.ReadBytes() : std::string_view();
   return reader.ok() && reply.disposition <= Disposition::kOverloaded &&
-         reply.error <= ErrorCode::kQuotaExceeded;
+         reply.error <= ErrorCode::kReadOnly;
 }
 
 void AppendEntry(const Entry& entry, std::string& output, uint64_t version_base) {
@@ -317,7 +351,15 @@ bool DecodeEntry(ByteReader& reader, Entry& entry) {
   entry.size = reader.ReadVarint();
   entry.version = reader.ReadVarint();
   DecodeLocations(reader, entry.locations);
+  entry.attribute_block.clear();
   return reader.ok() && entry.type <= EntryType::kDirectory;
+}
+
+bool DecodeReplyEntry(std::string_view encoded, Entry& entry) {
+  ByteReader reader(encoded);
+  if (!DecodeEntry(reader, entry)) return false;
+  if (!reader.empty()) entry.attribute_block = reader.remaining();
+  return true;
 }
 
 NameHash GetFragmentHash(uint64_t hash_seed, const RouteKey& key, std::string_view prefix) {

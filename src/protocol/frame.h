@@ -56,16 +56,22 @@ enum class Operation : uint8_t {
   kRmdir = 20,
   kRename = 21,
   kRemoveTree = 22,
+  kSeal = 23,  // From feature version 6 on, as is kUnseal.
+  kUnseal = 24,
   kControl = 32,  // To kNodeService. The payloads are pb::ControlRequest and pb::ControlReply.
 };
 
 constexpr bool IsWrite(Operation operation) {
-  return operation >= Operation::kReleaseResults && operation <= Operation::kRemoveTree;
+  return operation >= Operation::kReleaseResults && operation <= Operation::kUnseal;
+}
+
+constexpr bool ChangesSeal(Operation operation) {
+  return operation == Operation::kSeal || operation == Operation::kUnseal;
 }
 
 constexpr bool MayNeedTransaction(Operation operation) {
   return operation == Operation::kRmdir || operation == Operation::kRename ||
-         operation == Operation::kRemoveTree;
+         operation == Operation::kRemoveTree || ChangesSeal(operation);
 }
 
 constexpr bool IsRead(Operation operation) {
@@ -123,12 +129,35 @@ using HotShardDigest = std::array<uint16_t, 8>;
 // The parts of a request or a reply that feature version 5 lacks. Without any, the encoding is that
 // of version 5. A reply has only those for which its request asked.
 struct Extensions {
-  uint32_t flags = 0;       // One bit for each extension.
-  std::string_view fields;  // The fields of those that have any, in the order of their bits.
+  uint32_t flags = 0;  // One bit for each extension.
+  std::string_view
+      fields;  // A string for each of kExtensionsWithField, in the order of their bits.
+
+  bool Has(uint32_t flag) const { return (flags & flag) != 0; }
+
+  // Returns an empty field if the extension is absent, and nothing if `fields` is malformed.
+  std::optional<std::string_view> GetField(uint32_t flag) const;
 };
 
+enum ExtensionFlag : uint32_t {
+  // kCreate, kMkdir and kUpdate. Its field is an attribute block, which may be empty. Only with it
+  // does a create obey `if_version`, and an update accept a directory.
+  kAttributesExtension = 1,
+  // With kAttributesExtension: an update removes the attributes that its block lacks.
+  kAttributeRemovalExtension = 2,
+  // An administrator's update of only the locations, which a seal permits.
+  kRelocationExtension = 4,
+  kNamePrefixExtension = 8,  // kList. Its field is the prefix of all names in the page.
+  kSealQueryExtension = 16,  // kLookup. The reply's payload is the id of the entry's seal, or 0.
+  // kUpdate and kDelete. Its field lists locations that the write does not queue as garbage.
+  kKeptLocationsExtension = 32,
+};
+
+inline constexpr uint32_t kExtensionsWithField =
+    kAttributesExtension | kNamePrefixExtension | kKeptLocationsExtension;
+
 // A node refuses a request with any other flag, and ends at a logged one.
-inline constexpr uint32_t kKnownExtensionFlags = 0;
+inline constexpr uint32_t kKnownExtensionFlags = 2 * kKeptLocationsExtension - 1;
 
 // Views point into the frame, or into the caller's strings.
 struct Request {
@@ -152,11 +181,14 @@ struct Request {
   bool allows_relay = false;
   HotShardDigest hot_shard_digest{};  // Reads.
 
+  // Reads. A client of release 0.2.0 never sets it, and a node of that release ignores it.
+  bool accepts_attributes = true;
+
   // kCreate and kUpdate; kMkdir takes only `mtime_ns`. An update keeps an absent size or absent
   // locations. An absent `mtime_ns` is the leader's wall time, unless an update has `keeps_mtime`.
   std::optional<uint64_t> size;
   std::optional<int64_t> mtime_ns;
-  std::optional<uint64_t> if_version;  // kUpdate, kDelete, and the source of kRename.
+  std::optional<uint64_t> if_version;  // kCreate, kUpdate, kDelete, and the source of kRename.
   bool keeps_mtime = false;
   bool has_locations = false;
   std::vector<Location> locations;
@@ -193,9 +225,9 @@ enum class Disposition : uint8_t {
   kOverloaded = 5,
 };
 
-// An answer has an entry after: kLookup, kMkdir and kUpdate; kMkdir that fails with exists (the
-// existing entry); kCreate (without the locations, which the client knows); kDelete (the deleted
-// entry); and kRename that replaced an entry (that entry).
+// An answer has an entry after: kLookup, kMkdir, kUpdate, kSeal and kUnseal; kMkdir that fails with
+// exists (the existing entry); kCreate (without the locations and the attribute block, which the
+// client knows); kDelete (the deleted entry); and kRename that replaced an entry (that entry).
 struct Reply {
   uint64_t request_id = 0;
   Disposition disposition = Disposition::kAnswered;
@@ -208,7 +240,7 @@ struct Reply {
   uint32_t send_interval_lifetime_ms = 0;
   // The replica is overloaded by other requests. This reply neither states nor ends an interval.
   bool keeps_send_interval = false;
-  std::string_view entry;    // See DecodeEntry. Empty if absent.
+  std::string_view entry;    // See AppendReplyEntry. Empty if absent.
   std::string_view routes;   // A pb::RouteUpdate. Any reply may have one.
   std::string_view payload;  // A page (protocol/page.h), a control reply, or an error message.
 
@@ -226,14 +258,24 @@ void AppendRequest(const Request& request, std::string& frame);
 // Replaces an error code that a client of `client_version` cannot decode with one that it can.
 void AppendReply(const Reply& reply, std::string& frame, uint8_t client_version = kFeatureVersion);
 // Encodes `entry.version` plus `version_base`, which a reply needs (namespace/entry_version.h).
-// Version 5 knows two entry types, so any other is encoded as a file, and needs an extension.
+// Omits the attribute block, which feature version 5 lacks.
 void AppendEntry(const Entry& entry, std::string& output, uint64_t version_base = 0);
+// Adds the attribute block, up to the end of `output`. A client of version 5 ignores those bytes.
+inline void AppendReplyEntry(const Entry& entry, std::string& output, uint64_t version_base) {
+  AppendEntry(entry, output, version_base);
+  if (!entry.attribute_block.empty()) output.append(entry.attribute_block);
+}
+
+// The field of kKeptLocationsExtension.
+std::string EncodeLocationList(const std::vector<Location>& locations);
+std::optional<std::vector<Location>> DecodeLocationList(std::string_view field);
 
 // Each overwrites the fields that its input has, reuses the capacity of its output, and returns
 // false on malformed input. DecodeRequest does not validate paths.
 bool DecodeRequest(ByteReader& reader, Request& request);
 bool DecodeReply(ByteReader& reader, Reply& reply);
 bool DecodeEntry(ByteReader& reader, Entry& entry);
+bool DecodeReplyEntry(std::string_view encoded, Entry& entry);
 
 // Selects a partition: the one with the longest prefix of `directory` whose range holds the hash of
 // the next component, or holds `hash` if the prefix is all of `directory`.

@@ -5,10 +5,13 @@
 namespace ridgeway {
 
 void AppendPageEntry(std::string_view name, const Entry& entry, std::string& page,
-                     uint64_t version_base) {
-  page.push_back(static_cast<char>(PageItem::Kind::kEntry));
+                     uint64_t version_base, bool includes_attributes) {
+  const bool has_block = !entry.attribute_block.empty() && includes_attributes;
+  page.push_back(
+      static_cast<char>(has_block ? PageItem::Kind::kEntryWithAttributes : PageItem::Kind::kEntry));
   AppendBytes(name, page);
   AppendEntry(entry, page, version_base);
+  if (has_block) AppendBytes(entry.attribute_block, page);
 }
 
 void AppendPageDirectory(std::string_view relative_path, std::string& page) {
@@ -42,6 +45,12 @@ bool DecodePageItem(ByteReader& reader, PageItem& item) {
     case PageItem::Kind::kEntry:
       item.text = reader.ReadBytes();
       return DecodeEntry(reader, item.entry);
+    case PageItem::Kind::kEntryWithAttributes:
+      item.kind = PageItem::Kind::kEntry;
+      item.text = reader.ReadBytes();
+      if (!DecodeEntry(reader, item.entry)) return false;
+      item.entry.attribute_block = reader.ReadBytes();
+      return reader.ok();
     case PageItem::Kind::kDirectory:
       item.text = reader.ReadBytes();
       return reader.ok();

@@ -25,6 +25,8 @@ struct PageItem {
     kContinuation = 2,  // The directory `text` remains to be scanned from `cursor`.
     kTotals = 3,        // Counts all entries that a walk page visited, whatever its filter.
     kWalkRoot = 4,      // In a walk's first page: `cursor.directory_id` is the id of its root.
+    // A kEntry that a string with its attribute block follows. It is decoded as kEntry.
+    kEntryWithAttributes = 5,
   };
 
   Kind kind = Kind::kEntry;
@@ -36,7 +38,7 @@ struct PageItem {
 };
 
 void AppendPageEntry(std::string_view name, const Entry& entry, std::string& page,
-                     uint64_t version_base = 0);
+                     uint64_t version_base = 0, bool includes_attributes = true);
 void AppendPageDirectory(std::string_view relative_path, std::string& page);
 void AppendPageContinuation(std::string_view relative_path, const ScanCursor& cursor,
                             std::string& page);

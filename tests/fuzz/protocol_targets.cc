@@ -9,6 +9,7 @@ namespace {
 void AppendPageItem(const PageItem& item, std::string& page) {
   switch (item.kind) {
     case PageItem::Kind::kEntry:
+    case PageItem::Kind::kEntryWithAttributes:
       return AppendPageEntry(item.text, item.entry, page);
     case PageItem::Kind::kDirectory:
       return AppendPageDirectory(item.text, page);

@@ -13,15 +13,18 @@ namespace ridgeway {
 
 inline constexpr std::string_view kBackupMagic = "RWBACKUP";
 inline constexpr uint32_t kBackupFormatVersion = 2;
+// Only a file with a kAttributes record has it, so that release 0.2.0 can restore any other.
+inline constexpr uint32_t kBackupFormatVersionWithAttributes = 3;
 inline constexpr uint32_t kBackupFormatVersionWithoutMetadata = 1;
 inline constexpr size_t kMaxBackupBlockBytes = 4 << 20;
 
 enum class BackupRecordKind : uint8_t {
-  kParent = 0,     // The absolute path of the directory that holds the entries that follow.
-  kDirectory = 1,  // The name and mtime_ns. Precedes the records of the directory's children.
-  kFile = 2,       // The name, mtime_ns, size and locations.
-  kMetadata = 3,   // A pb::BackupMetadata. The first record, and no other.
-  kQuota = 4,      // A pb::Quota with the path and the limits.
+  kParent = 0,      // The absolute path of the directory that holds the entries that follow.
+  kDirectory = 1,   // The name and mtime_ns. Precedes the records of the directory's children.
+  kFile = 2,        // The name, mtime_ns, size and locations.
+  kMetadata = 3,    // A pb::BackupMetadata. The first record, and no other.
+  kQuota = 4,       // A pb::Quota with the path and the limits.
+  kAttributes = 5,  // The attribute block of the kDirectory or kFile that follows it.
 };
 
 }  // namespace ridgeway

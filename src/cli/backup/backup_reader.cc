@@ -6,9 +6,9 @@
 
 #include <cerrno>
 
+#include "base/attribute_block.h"
 #include "base/check.h"
 #include "base/path.h"
-#include "cli/backup/backup_format.h"
 #include "cli/backup/id_base.h"
 #include "cli/errors.h"
 #include "storage/atomic_file.h"
@@ -59,7 +59,10 @@ Status BackupReader::ReadHeader() {
   if (!header.ok()) return MakeDamageError("it is truncated");
   input_.pos = input_.size - header.remaining().size();
   if (version == kBackupFormatVersionWithoutMetadata) return Status();
-  RIDGEWAY_RETURN_IF_ERROR(CheckFormatVersion(path_, version, kBackupFormatVersion));
+  if (version != kBackupFormatVersion) {
+    RIDGEWAY_RETURN_IF_ERROR(
+        CheckFormatVersion(path_, version, kBackupFormatVersionWithAttributes));
+  }
   return ReadMetadata();
 }
 
@@ -89,8 +92,10 @@ Result<std::optional<EntryRecord>> BackupReader::DecodeNextEntry() {
       continue;
     }
     const auto kind = records_.ReadFixed<BackupRecordKind>();
-    if (kind == BackupRecordKind::kFile) return DecodeEntryRecord(EntryType::kFile);
-    if (kind == BackupRecordKind::kDirectory) return DecodeEntryRecord(EntryType::kDirectory);
+    if (kind == BackupRecordKind::kFile || kind == BackupRecordKind::kDirectory ||
+        kind == BackupRecordKind::kAttributes) {
+      return DecodeEntryRecord(kind);
+    }
     if (kind == BackupRecordKind::kQuota) {
       RIDGEWAY_RETURN_IF_ERROR(DecodeQuotaRecord());
       continue;
@@ -103,11 +108,20 @@ Result<std::optional<EntryRecord>> BackupReader::DecodeNextEntry() {
   return std::optional<EntryRecord>();
 }
 
-Result<std::optional<EntryRecord>> BackupReader::DecodeEntryRecord(EntryType type) {
-  EntryRecord record{.line_number = ++entry_count_, .type = type};
+Result<std::optional<EntryRecord>> BackupReader::DecodeEntryRecord(BackupRecordKind kind) {
+  EntryRecord record{.line_number = ++entry_count_};
+  if (kind == BackupRecordKind::kAttributes) {
+    record.attribute_block = records_.ReadBytes();
+    kind = records_.ReadFixed<BackupRecordKind>();
+    if (!AttributeFields::Parse(record.attribute_block).ok() ||
+        (kind != BackupRecordKind::kFile && kind != BackupRecordKind::kDirectory)) {
+      return MakeDamageError("the attributes of an entry are malformed");
+    }
+  }
+  record.type = kind == BackupRecordKind::kFile ? EntryType::kFile : EntryType::kDirectory;
   const std::string_view name = records_.ReadBytes();
   record.mtime_ns = records_.ReadFixed<int64_t>();
-  if (type == EntryType::kFile) {
+  if (record.type == EntryType::kFile) {
     record.size = records_.ReadVarint();
     record.locations.resize(records_.ReadBoundedVarint(kMaxLocationCount));
     for (Location& location : record.locations) {

@@ -9,6 +9,7 @@
 
 #include "base/coding.h"
 #include "base/descriptor.h"
+#include "cli/backup/backup_format.h"
 #include "cli/transfer/record_source.h"
 #include "protocol/backup.pb.h"
 #include "protocol/quota.pb.h"
@@ -55,7 +56,7 @@ class BackupReader final : public RecordSource {
   Status ReadBlock();
   Status CheckEnd();
   Result<std::optional<EntryRecord>> DecodeNextEntry();
-  Result<std::optional<EntryRecord>> DecodeEntryRecord(EntryType type);
+  Result<std::optional<EntryRecord>> DecodeEntryRecord(BackupRecordKind kind);
   Result<size_t> Decompress(void* buffer, size_t byte_count);
   Status FillInput();
   Status MakeDamageError(std::string_view cause) const;

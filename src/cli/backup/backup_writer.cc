@@ -94,6 +94,11 @@ Status BackupWriter::AddEntry(std::string_view parent_path, std::string_view nam
     AppendFixed(BackupRecordKind::kParent, block_);
     AppendBytes(parent_path, block_);
   }
+  if (!entry.attribute_block.empty()) {
+    has_attributes_ = true;
+    AppendFixed(BackupRecordKind::kAttributes, block_);
+    AppendBytes(entry.attribute_block, block_);
+  }
   AppendFixed(entry.is_directory() ? BackupRecordKind::kDirectory : BackupRecordKind::kFile,
               block_);
   AppendBytes(name, block_);
@@ -113,6 +118,11 @@ Status BackupWriter::Publish() {
   if (!block_.empty()) RIDGEWAY_RETURN_IF_ERROR(WriteBlock());
   RIDGEWAY_RETURN_IF_ERROR(WriteBlock());  // The empty block.
   RIDGEWAY_RETURN_IF_ERROR(Compress({}, ZSTD_e_end));
+  if (has_attributes_) {
+    std::string version;
+    AppendFixed(kBackupFormatVersionWithAttributes, version);
+    RIDGEWAY_RETURN_IF_ERROR(WriteFully(file_.get(), kBackupMagic.size(), version, path_));
+  }
   if (fsync(file_.get()) != 0) return MakeFileError("sync", path_, errno);
   if (temporary_path_.empty()) {
     std::string temporary_path = GenerateTemporaryPath(path_);

@@ -53,6 +53,7 @@ class BackupWriter {
   std::string block_;
   std::string compressed_;
   uint64_t size_bytes_ = 0;
+  bool has_attributes_ = false;
 };
 
 }  // namespace ridgeway

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/attribute_block.h"
 #include "base/path.h"
 #include "cli/json_string.h"
 
@@ -31,6 +32,29 @@ void AppendLocationsJson(const std::vector<Location>& locations, std::string& ou
   output += ']';
 }
 
+void AppendAttributesJson(std::string_view block, std::string& output) {
+  if (block.empty()) return;
+  const Attributes attributes = DecodeAttributes(block);
+  if (attributes.mode) AppendInteger(R"(, "mode": )", *attributes.mode, output);
+  if (attributes.uid) AppendInteger(R"(, "uid": )", *attributes.uid, output);
+  if (attributes.gid) AppendInteger(R"(, "gid": )", *attributes.gid, output);
+  if (attributes.link_target)
+    AppendJsonString(*attributes.link_target, output += R"(, "link_target": )");
+  if (const std::optional<Layout>& layout = attributes.layout) {
+    AppendJsonString(GetLayoutName(layout->kind), output += R"(, "layout": )");
+    if (layout->stripe_bytes != 0)
+      AppendInteger(R"(, "stripe_bytes": )", layout->stripe_bytes, output);
+  }
+  if (!attributes.user_attributes) return;
+  output += R"(, "user_attributes": {)";
+  std::string_view separator;
+  for (const auto& [name, value] : *attributes.user_attributes) {
+    AppendJsonString(name, output += std::exchange(separator, ", "));
+    AppendJsonString(value, output += ": ");
+  }
+  output += '}';
+}
+
 }  // namespace
 
 void AppendEntryJson(std::string_view path, const Entry& entry, EntryDetail detail,
@@ -41,7 +65,9 @@ void AppendEntryJson(std::string_view path, const Entry& entry, EntryDetail deta
     AppendLocationsJson(entry.locations, output);
   }
   AppendInteger(R"(, "mtime_ns": )", entry.mtime_ns, output);
+  AppendAttributesJson(entry.attribute_block, output);
   if (detail == EntryDetail::kFull) {
+    if (const auto seal_id = entry.GetSealId()) AppendInteger(R"(, "seal_id": )", *seal_id, output);
     AppendInteger(R"(, "id": )", entry.id, output);
     AppendInteger(R"(, "version": )", entry.version, output);
     output += R"(, "name": )";
@@ -59,6 +85,7 @@ void AppendRecordJson(const EntryRecord& record, std::string& output) {
     if (record.has_empty_version) output += R"(, "version": null)";
   }
   if (record.mtime_ns) AppendInteger(R"(, "mtime_ns": )", *record.mtime_ns, output);
+  AppendAttributesJson(record.attribute_block, output);
   output += '}';
 }
 

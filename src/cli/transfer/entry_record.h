@@ -21,6 +21,7 @@ struct EntryRecord {
   uint64_t size = 0;
   std::optional<int64_t> mtime_ns;
   std::vector<Location> locations;
+  std::string attribute_block;  // As in a request. That of a backup may also have a seal.
 
   // Set only with ParseOptions::is_update.
   bool keeps_size = false;

@@ -2,9 +2,11 @@
 
 #include <list>
 
+#include "base/attribute_block.h"
 #include "base/check.h"
 #include "base/path.h"
 #include "client/client_core.h"
+#include "client/scans/list_filters.h"
 #include "client/scans/scan_frontier.h"
 #include "protocol/page.h"
 
@@ -41,7 +43,15 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
       return;
     }
     root_path_ = *std::move(canonical_path);
-    frontier_.PushRange({.path = root_path_, .directory_id = root_id_});
+    const Result<HashRange> hashes = GetListedHashes(request.part, request.name_prefix);
+    if (!hashes.ok()) {
+      error_ = AddOperationName(request.operation, hashes.status());
+      return;
+    }
+    frontier_.PushRange({.path = root_path_,
+                         .directory_id = root_id_,
+                         .hash = hashes->first,
+                         .last_hash = hashes->last});
   }
 
   const DiskUsage& usage() const { return usage_; }
@@ -50,8 +60,8 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
     RIDGEWAY_CHECK(!reader_);
     reader_ = std::move(done);
     read_started_at_ = core_.loop().Now();
-    RequestPages();
-    if (HasResult()) core_.RunLater([self = shared_from_this()] { self->DeliverResult(); });
+    if (!request_.name_prefix.empty() && error_.ok() && !sends_prefix_) return QueryPrefixSupport();
+    ContinueRead();
   }
 
   void Cancel() {
@@ -60,6 +70,23 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   }
 
  private:
+  void ContinueRead() {
+    RequestPages();
+    if (HasResult()) core_.RunLater([self = shared_from_this()] { self->DeliverResult(); });
+  }
+
+  void QueryPrefixSupport() {
+    core_.cluster_properties().GetProperties(
+        kAttributeFeatureVersion,
+        [self = shared_from_this()](const Result<ClusterProperties>& properties) {
+          if (!properties.ok())
+            self->error_ = AddOperationName(Operation::kList, properties.status());
+          self->sends_prefix_ =
+              properties.ok() && properties->feature_version >= kAttributeFeatureVersion;
+          if (self->reader_) self->ContinueRead();
+        });
+  }
+
   bool IsLimitReached() const { return request_.limit != 0 && entry_count_ >= request_.limit; }
   bool HasRanges() const { return error_.ok() && !IsLimitReached() && !frontier_.IsEmpty(); }
   bool HasResult() const {
@@ -82,8 +109,9 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
 
   size_t GetMaxPageCount() const {
     if (request_.limit != 0) return 1;
-    const size_t max_count =
-        request_.filter == WalkFilter::kAllEntries ? kMaxPageCount : kMaxFilteredPageCount;
+    const size_t max_count = request_.filter == WalkFilter::kAllEntries && sends_prefix_ != true
+                                 ? kMaxPageCount
+                                 : kMaxFilteredPageCount;
     if (UsesStreams() || request_.filter == WalkFilter::kTotalsOnly) return max_count;
     return std::min(max_count, datagram_page_count_);
   }
@@ -105,7 +133,7 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   }
 
   uint32_t GetMaxEntryCount() const {
-    if (request_.limit == 0) return page_entry_limit_.value_or(0);
+    if (request_.limit == 0 || sends_prefix_ == false) return page_entry_limit_.value_or(0);
     return std::min<uint64_t>(request_.limit - entry_count_,
                               page_entry_limit_.value_or(UINT32_MAX));
   }
@@ -140,6 +168,7 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
     call.argument = requested.name;
     call.request.cursor = {requested.directory_id, requested.hash, call.argument,
                            requested.last_hash};
+    if (sends_prefix_ == true) call.request.extensions = {kNamePrefixExtension, prefix_field_};
     call.request.filter = request_.filter;
     call.request.server = request_.server;
     const uint32_t max_entry_count = call.request.max_entry_count = GetMaxEntryCount();
@@ -210,6 +239,8 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
       if (!DecodePageItem(reader, item)) return false;
       switch (item.kind) {
         case PageItem::Kind::kEntry:
+        case PageItem::Kind::kEntryWithAttributes:
+          if (!item.text.starts_with(request_.name_prefix)) break;
           page.push_back({request_.operation == Operation::kList ? std::string(item.text)
                                                                  : JoinPath(directory, item.text),
                           std::move(item.entry)});
@@ -248,7 +279,9 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   TimePoint overdue_until_;
   const ScanRequest request_;
   std::string root_path_;
-  EntryId root_id_ = 0;  // Set by the first page of a walk.
+  EntryId root_id_ = 0;               // Set by the first page of a walk.
+  std::optional<bool> sends_prefix_;  // False if the cluster cannot filter the names.
+  const std::string prefix_field_ = EncodePrefixField(request_.name_prefix);
   ScanFrontier frontier_;
   size_t call_count_ = 0;
   size_t received_bytes_ = 0;
@@ -279,8 +312,11 @@ class ScanHandle : public AsyncScan {
 
 std::unique_ptr<AsyncScan> CreateListScan(ClientCore& core, std::string_view path,
                                           const ListOptions& options) {
-  return std::make_unique<ScanHandle>(
-      core, path, ScanRequest{.operation = Operation::kList, .limit = options.limit});
+  return std::make_unique<ScanHandle>(core, path,
+                                      ScanRequest{.operation = Operation::kList,
+                                                  .limit = options.limit,
+                                                  .part = options.part,
+                                                  .name_prefix = options.prefix});
 }
 
 std::unique_ptr<AsyncScan> CreateWalkScan(ClientCore& core, std::string_view path,
@@ -288,7 +324,8 @@ std::unique_ptr<AsyncScan> CreateWalkScan(ClientCore& core, std::string_view pat
   return std::make_unique<ScanHandle>(
       core, path,
       ScanRequest{.filter = options.server ? WalkFilter::kFilesOnServer : WalkFilter::kAllEntries,
-                  .server = options.server.value_or(0)});
+                  .server = options.server.value_or(0),
+                  .part = options.part});
 }
 
 std::unique_ptr<AsyncScan> CreateScan(ClientCore& core, std::string_view path,

@@ -34,6 +34,8 @@ struct ScanRequest {
   // walk reports its root to `observer` too.
   EntryId root_id = 0;
   ScanObserver* observer = nullptr;  // Not called after the scan has ended or is destroyed.
+  ListPart part;                     // Of the root's children.
+  std::string name_prefix;           // Requires kList.
 };
 
 std::unique_ptr<AsyncScan> CreateScan(ClientCore& core, std::string_view path,

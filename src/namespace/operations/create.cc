@@ -11,6 +11,11 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
     return Finish(ErrorCode::kExists, is_mkdir ? &attributes : nullptr);
   }
   if (source_.is_directory()) return Finish(ErrorCode::kIsDirectory);
+  const bool has_attributes = request.extensions.Has(kAttributesExtension);
+  if (has_attributes && request.if_version) {
+    if (const ErrorCode error = CheckSourceFile(request); error != ErrorCode::kOk)
+      return Finish(error);
+  }
   Partition& partition = *source_.parent.partition;
   const uint64_t size = is_mkdir ? 0 : request.size.value_or(0);
   const Usage growth = Usage{1, size} - GetUsage(source_);
@@ -28,12 +33,16 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
   attributes.version = 1;
   attributes.locations.clear();
   if (!is_mkdir) attributes.locations = request.locations;
+  attributes.attribute_block.clear();
+  if (has_attributes) attributes.attribute_block = GetRequestedAttributes(request).Encode();
   source_.entry.children_key = is_mkdir ? attributes.id : 0;
   source_.entry.delegated = false;
   source_.entry.nesting_bytes = 0;
   name_space_.PutEntry(partition, source_.key, source_.entry);
 
-  attributes.locations.clear();  // The client knows them, so the retry table need not keep them.
+  // The client knows these, so the retry table need not keep them.
+  attributes.locations.clear();
+  if (!is_mkdir) attributes.attribute_block.clear();
   return Finish(ErrorCode::kOk, &attributes);
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/attribute_block.h"
 #include "base/check.h"
 
 namespace ridgeway {
@@ -30,6 +31,31 @@ void LookUpPaths(const Namespace& name_space, std::span<EntrySlot* const> slots)
     if (slot->parent.found()) entries[entry_count++] = slot;
   }
   name_space.tree().FindMany({entries.data(), entry_count});
+}
+
+Reply MakeLookupReply(const Namespace& name_space, const Request& request, const EntrySlot& slot,
+                      std::string& buffer) {
+  const Entry& entry = slot.entry.attributes;
+  buffer.clear();
+  AppendEntry(entry, buffer, name_space.GetVersionBase(entry.id));
+  if (entry.attribute_block.empty() && request.extensions.flags == 0) return {.entry = buffer};
+
+  const AttributeFields fields = AttributeFields::ParseValid(entry.attribute_block);
+  if (request.accepts_attributes) {
+    buffer.append(entry.attribute_block);
+  } else if (entry.is_symlink() || fields.layout.kind == LayoutKind::kStripes) {
+    return {.error = ErrorCode::kInvalidArgument,
+            .payload =
+                "the entry is a symbolic link or a striped file, which this client would "
+                "misread; upgrade the client"};
+  }
+  const size_t entry_bytes = buffer.size();
+  if (request.extensions.Has(kSealQueryExtension)) {
+    // A boundary's entry may be read in its parent's partition.
+    AppendVarint(fields.seal_id != 0 ? fields.seal_id : slot.parent.partition->seal_id, buffer);
+  }
+  const std::string_view bytes = buffer;
+  return {.entry = bytes.substr(0, entry_bytes), .payload = bytes.substr(entry_bytes)};
 }
 
 }  // namespace ridgeway

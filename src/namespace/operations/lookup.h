@@ -3,11 +3,17 @@
 #include <span>
 
 #include "namespace/namespace.h"
+#include "protocol/frame.h"
 
 namespace ridgeway {
 
 // Looks up the `path` of each of up to EntryTree::kMaxBatchSize `slots`, and sets its `parent`,
 // `exists` and `entry`. A boundary directory is answered by its own partition.
 void LookUpPaths(const Namespace& name_space, std::span<EntrySlot* const> slots);
+
+// Returns the answer to the lookup `request`, whose entry exists in `slot`. Its views point into
+// `buffer`.
+Reply MakeLookupReply(const Namespace& name_space, const Request& request, const EntrySlot& slot,
+                      std::string& buffer);
 
 }  // namespace ridgeway

@@ -1,5 +1,6 @@
 #include "base/check.h"
 #include "base/injected_bug.h"
+#include "namespace/directory_change.h"
 #include "namespace/operations/write_executor.h"
 #include "namespace/trash.h"
 
@@ -10,13 +11,19 @@ WriteOutcome WriteExecutor::Delete(const Request& request) {
     return Finish(error);
   }
   name_space_.EraseEntry(source_);
-  name_space_.store().ReleaseLocations(source_.entry.attributes.locations);
+  ReleaseSourceLocations(request, {});
   return Finish(ErrorCode::kOk, &source_.entry.attributes);
 }
 
 pb::SourceIntent WriteExecutor::MakeSourceIntent(const Request& request) {
   pb::SourceIntent intent;
   intent.set_path(std::string(request.path));
+  if (request.operation == Operation::kUpdate || ChangesSeal(request.operation)) {
+    *intent.mutable_change() = DescribeDirectory(source_.entry.attributes);
+  }
+  if (ChangesSeal(request.operation)) {
+    intent.mutable_change()->set_seal_id(source_.entry.attributes.GetSealId().value_or(0));
+  }
   if (!request.moves_to_trash) return intent;
   pb::TrashRecord record;
   RIDGEWAY_CHECK(
@@ -36,6 +43,7 @@ WriteOutcome WriteExecutor::RemoveDirectory(const Request& request,
                                             const WriteEnvironment& environment) {
   if (!source_.exists) return Finish(ErrorCode::kNotFound);
   if (!source_.is_directory()) return Finish(ErrorCode::kNotDirectory);
+  if (source_.entry.attributes.GetSealId()) return Finish(ErrorCode::kReadOnly);
   if (environment.has_remote_entries) return Finish(ErrorCode::kNotEmpty);
   if (source_.is_delegated()) return StartTransaction(/*delegate_source=*/false);
 

@@ -1,3 +1,4 @@
+#include "base/injected_bug.h"
 #include "base/path.h"
 #include "namespace/entered_quotas.h"
 #include "namespace/moved_entries.h"
@@ -12,6 +13,9 @@ ErrorCode CheckRename(const Namespace& name_space, std::string_view source_path,
                       std::optional<EntryType> source_type, const EntrySlot& destination,
                       bool replace, bool requires_directory) {
   if (!destination.parent.found()) return destination.parent.error;
+  if (destination.parent.partition->seal_id != 0 && !IsBugInjected("rename_enters_sealed_tree")) {
+    return ErrorCode::kReadOnly;
+  }
   if (!source_type) return ErrorCode::kNotFound;
   if (destination.exists && !replace) return ErrorCode::kExists;
   if (requires_directory && source_type != EntryType::kDirectory) return ErrorCode::kNotDirectory;
@@ -22,6 +26,8 @@ ErrorCode CheckRename(const Namespace& name_space, std::string_view source_path,
   if (source_type != destination.entry.attributes.type) {
     return destination.is_directory() ? ErrorCode::kIsDirectory : ErrorCode::kNotDirectory;
   }
+  if (destination.is_delegated() && destination.entry.attributes.GetSealId())
+    return ErrorCode::kReadOnly;
   if (destination.is_directory() && !destination.is_delegated() &&
       !name_space.store().IsEmpty({destination.entry.children_key})) {
     return ErrorCode::kNotEmpty;

@@ -28,6 +28,7 @@ class PageScanner {
         request_(request),
         page_(page),
         deferred_hashes_(deferred_hashes),
+        name_prefix_(request.extensions.GetField(kNamePrefixExtension).value_or("")),
         remaining_entry_count_(request.max_entry_count == 0 ? SIZE_MAX : request.max_entry_count) {}
 
   // Scans the directory `path_` from `cursor` up to `last_hash`. Returns false if the page filled
@@ -91,10 +92,11 @@ class PageScanner {
 
   void VisitEntry(std::string_view name, const StoredEntry& entry) {
     const Entry& attributes = entry.attributes;
-    if (IsSelected(attributes)) {
+    if (IsSelected(attributes) && name.starts_with(name_prefix_)) {
       if (!is_path_current_) AppendPageDirectory(path_, page_);
       is_path_current_ = true;
-      AppendPageEntry(name, attributes, page_, name_space_.GetVersionBase(attributes.id));
+      AppendPageEntry(name, attributes, page_, name_space_.GetVersionBase(attributes.id),
+                      request_.accepts_attributes);
       --remaining_entry_count_;
     }
     if (attributes.is_directory() && request_.operation == Operation::kWalk) {
@@ -127,6 +129,7 @@ class PageScanner {
   const Request& request_;
   std::string& page_;
   const std::span<const NameHash> deferred_hashes_;
+  const std::string_view name_prefix_;
   std::string path_;  // Relative to the request's path.
   bool is_path_current_ = true;
   size_t remaining_entry_count_;

@@ -4,6 +4,16 @@
 #include "namespace/repartition.h"
 
 namespace ridgeway {
+namespace {
+
+// As in POSIX, the exclusive creation of an existing name fails with exists, which may be accepted.
+bool IsPermittedBelowSeal(const Request& request, const EntrySlot& slot) {
+  const bool is_exclusive = request.operation == Operation::kMkdir ||
+                            (request.operation == Operation::kCreate && !request.replace);
+  return (is_exclusive && slot.exists) || request.extensions.Has(kRelocationExtension);
+}
+
+}  // namespace
 
 WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironment& environment,
                                     const EntrySlot* resolved) {
@@ -30,6 +40,10 @@ WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironme
   if (source_.parent.partition->outgoing.held) {
     return {.kind = WriteOutcome::Kind::kHeld, .partition = source_.parent.partition};
   }
+  if (source_.parent.partition->seal_id != 0 && !IsPermittedBelowSeal(request, source_))
+      [[unlikely]] {
+    return Finish(ErrorCode::kReadOnly);
+  }
   switch (request.operation) {
     case Operation::kCreate:
     case Operation::kMkdir:
@@ -40,6 +54,9 @@ WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironme
       return Delete(request);
     case Operation::kRename:
       return Rename(request, environment);
+    case Operation::kSeal:
+    case Operation::kUnseal:
+      return ChangeSeal(request, environment);
     default:
       return RemoveDirectory(request, environment);
   }
@@ -59,6 +76,16 @@ WriteOutcome WriteExecutor::ExecuteOnRoot(const Request& request) const {
   }
 }
 
+void WriteExecutor::ReleaseSourceLocations(const Request& request,
+                                           std::span<const Location> new_locations) {
+  const std::vector<Location>& locations = source_.entry.attributes.locations;
+  if (!request.extensions.Has(kKeptLocationsExtension))
+    return name_space_.store().ReleaseLocations(locations, new_locations);
+  const std::vector<Location> kept_locations =
+      DecodeLocationList(request.extensions.GetField(kKeptLocationsExtension).value()).value();
+  name_space_.store().ReleaseLocations(SubtractLocations(locations, kept_locations), new_locations);
+}
+
 ErrorCode WriteExecutor::CheckSourceFile(const Request& request) const {
   if (!source_.exists) return ErrorCode::kNotFound;
   if (source_.is_directory()) return ErrorCode::kIsDirectory;
@@ -74,7 +101,7 @@ bool WriteExecutor::HasVersionMismatch(const Request& request) const {
 
 std::string_view WriteExecutor::EncodeResultEntry(const Entry& entry) {
   result_entry_.clear();
-  AppendEntry(entry, result_entry_, GetVersionBase(entry.id));
+  AppendReplyEntry(entry, result_entry_, GetVersionBase(entry.id));
   return result_entry_;
 }
 

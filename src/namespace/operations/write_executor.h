@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/attribute_block.h"
 #include "namespace/namespace.h"
 #include "protocol/frame.h"
 #include "protocol/transaction.pb.h"
@@ -50,7 +51,8 @@ class WriteExecutor {
   WriteOutcome Execute(const Request& request, const WriteEnvironment& environment,
                        const EntrySlot* resolved = nullptr);
 
-  // The entry at the path of the last write, if its outcome was kNeedsTransaction.
+  // The entry at the path of the last write, if its outcome was kNeedsTransaction. After an update
+  // or a change of a seal, it has the state that the transaction will store.
   const EntrySlot& source() const { return source_; }
 
   // The intent on the source of that write, which is `request`.
@@ -62,10 +64,18 @@ class WriteExecutor {
   // Each starts with the path in `source_`, whose parent is found and not held.
   WriteOutcome Create(const Request& request, const WriteEnvironment& environment);
   WriteOutcome Update(const Request& request, const WriteEnvironment& environment);
+  WriteOutcome UpdateDirectory(const Request& request, const WriteEnvironment& environment);
+  WriteOutcome ChangeSeal(const Request& request, const WriteEnvironment& environment);
   WriteOutcome Delete(const Request& request);
   WriteOutcome RemoveDirectory(const Request& request, const WriteEnvironment& environment);
   WriteOutcome Rename(const Request& request, const WriteEnvironment& environment);
   WriteOutcome RenameLocally();
+
+  // Applies the attributes and the time of an update to `source_`, and raises its version.
+  ErrorCode UpdateAttributes(const Request& request, const WriteEnvironment& environment);
+
+  // Releases those locations of `source_` that are neither `new_locations` nor kept by `request`.
+  void ReleaseSourceLocations(const Request& request, std::span<const Location> new_locations);
 
   // The error of an operation that needs `source_` to be a file, with `request.if_version`.
   ErrorCode CheckSourceFile(const Request& request) const;
@@ -87,6 +97,11 @@ class WriteExecutor {
   bool is_legacy_ = false;  // Of the current write.
   std::string result_entry_;
 };
+
+// Requires a request that CheckRequest has accepted.
+inline AttributeFields GetRequestedAttributes(const Request& request) {
+  return AttributeFields::ParseValid(request.extensions.GetField(kAttributesExtension).value());
+}
 
 // The POSIX result of a rename, given the source's type (nothing if it is missing) and the owned
 // `destination`. A delegated directory that would be replaced counts as empty: its fragments

@@ -36,6 +36,7 @@ Result<pb::ControlReply> AnswerRouteQuery(const MapCopy& copy, const Principal& 
   }
   copy.AddLocations(shard, update);
   if (query.includes_shard_count()) update.set_shard_count(copy.map().GetShardCount());
+  update.set_feature_version(copy.map().GetFeatureVersion());
   update.set_feed_position(copy.GetRouteFeed().GetEndPosition());
   return reply;
 }

@@ -9,6 +9,7 @@
 #include "base/path.h"
 #include "namespace/operations/scan.h"
 #include "protocol/message_parts.h"
+#include "protocol/page.h"
 #include "shard/cut/audit.h"
 #include "shard/recovery/inventory.h"
 
@@ -22,6 +23,14 @@ constexpr Duration kIdleTimeout = 60s;
 // A running backup or check sends a keep-alive request every second.
 constexpr Duration kAbandonedCutAge = 3s;
 
+bool HasAttributes(std::string_view page) {
+  PageItem item;
+  for (ByteReader reader(page); !reader.empty() && DecodePageItem(reader, item);) {
+    if (!item.entry.attribute_block.empty()) return true;
+  }
+  return false;
+}
+
 Result<pb::CutReply> Walk(const Namespace& name_space, std::string_view encoded) {
   ByteReader reader(encoded);
   Request request;
@@ -34,9 +43,16 @@ Result<pb::CutReply> Walk(const Namespace& name_space, std::string_view encoded)
     return Status(ErrorCode::kNotFound, fmt::format("the cut of shard {} has no directory {}",
                                                     name_space.shard(), QuoteText(request.path)));
   }
+  const bool accepts_attributes = std::exchange(request.accepts_attributes, true);
   pb::CutReply reply;
   ScanPage(name_space, GetOwnedRange(resolution), resolution.directory_id, request,
            *reply.mutable_page());
+  // A backup of release 0.2.0 would turn each link into an empty file.
+  if (!accepts_attributes && HasAttributes(reply.page())) {
+    return Status(ErrorCode::kVersionMismatch,
+                  "the namespace has attributes, links or seals, which this command would omit; "
+                  "upgrade the command");
+  }
   return reply;
 }
 

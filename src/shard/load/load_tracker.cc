@@ -269,7 +269,8 @@ void LoadTracker::AddPartitions(pb::ShardLoad& report) {
     load.set_cpu(rates.cpu);
     if (!is_leader) continue;
     load.set_follower_cpu(rates.writes_per_second * kFollowerWriteCpuSeconds);
-    load.set_has_quota(partition->HasQuotaLimits());
+    // The balancer must keep the boundary of a seal, as it does that of a quota.
+    load.set_has_quota(partition->HasQuotaLimits() || partition->IsSealRoot());
     sizer_.DescribePartition(*partition, load);
     if (report.partitions().size() <= int{kMaxLoadSplitCount}) AddLoadSplit(*partition, load);
   }

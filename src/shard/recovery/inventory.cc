@@ -24,6 +24,8 @@ void DescribePartition(const ShardImage& image, const pb::Partition& partition,
     directory.set_id(boundary.directory_id());
     directory.set_directory_key(lookup.entry.children_key);
     directory.set_mtime_ns(lookup.entry.attributes.mtime_ns);
+    directory.set_update_count(lookup.entry.attributes.version - 1);
+    directory.set_attribute_block(lookup.entry.attributes.attribute_block);
   }
   bool is_empty = true;
   const pb::Route& route = partition.route();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/attribute_block.h"
 #include "base/coverage.h"
 #include "base/errors.h"
 #include "shard/serving/request_check.h"
@@ -127,8 +128,17 @@ bool Responder::AcceptRequest(const ClientOrigin& origin, bool is_write, ByteRea
   } else {
     ++context_.metrics.malformed_count;
   }
-  if (!status.ok()) SendError(origin, request, status);
-  return status.ok();
+  if (!status.ok()) {
+    SendError(origin, request, status);
+    return false;
+  }
+  if (is_write && (request.extensions.flags != 0 || ChangesSeal(request.operation)) &&
+      context_.state.feature_version < kAttributeFeatureVersion) [[unlikely]] {
+    // The client has seen the cluster's raise, which this replica is about to apply.
+    Send(origin, request, {.disposition = Disposition::kOverloaded});
+    return false;
+  }
+  return true;
 }
 
 bool Responder::AcceptLongPathFrame(const ClientOrigin& origin, std::string_view frame) {

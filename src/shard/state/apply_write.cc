@@ -20,6 +20,8 @@ std::optional<Conflict> CheckLocks(const ShardState& state, const Request& reque
       [[fallthrough]];
     case Operation::kRmdir:
     case Operation::kRemoveTree:
+    case Operation::kSeal:
+    case Operation::kUnseal:
       return FindLockConflict(state, request.path, LockScope::kSubtree);
     default:
       return FindLockConflict(state, request.path, LockScope::kPath);
@@ -32,7 +34,8 @@ std::optional<Conflict> CheckPendingUsage(const ShardState& state, const Request
   const Operation operation = request.operation;
   const std::string_view path = operation == kRename ? request.destination : request.path;
   if (!state.intents.has_locks() || !name_space.may_have_quota_states() || IsRootPath(path) ||
-      operation == kDelete || operation == kRmdir || operation == kRemoveTree) {
+      operation == kDelete || operation == kRmdir || operation == kRemoveTree ||
+      ChangesSeal(operation)) {
     return std::nullopt;
   }
   EntrySlot slot;

@@ -2,6 +2,7 @@
 #include "base/coverage.h"
 #include "base/injected_bug.h"
 #include "base/path.h"
+#include "namespace/directory_change.h"
 #include "namespace/effects.h"
 #include "namespace/moved_entries.h"
 #include "namespace/nesting.h"
@@ -96,8 +97,8 @@ CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent
 
   CommandResult result;
   if (slot.exists) {
-    AppendEntry(slot.entry.attributes, *result.reply.mutable_replaced_entry(),
-                state.name_space.GetVersionBase(slot.entry.attributes.id));
+    AppendReplyEntry(slot.entry.attributes, *result.reply.mutable_replaced_entry(),
+                     state.name_space.GetVersionBase(slot.entry.attributes.id));
   }
   if (slot.is_delegated()) {
     RIDGEWAY_COVER("shard.rename_replaces_delegated_directory");
@@ -146,6 +147,16 @@ bool HasPartitionSpace(const PartitionTable& partitions, const pb::SubtreeIntent
          (subtree.is_version_5() && partitions.FindBelow(subtree.prefix()).empty());
 }
 
+// A sealed tree is never removed, and seals do not nest.
+bool ViolatesSeal(const Namespace& name_space, const pb::SubtreeIntent& subtree) {
+  const bool needs_unsealed_tree = subtree.action() == pb::SubtreeIntent::DESTROY ||
+                                   subtree.action() == pb::SubtreeIntent::DESTROY_IF_EMPTY ||
+                                   IsTrashPath(subtree.new_prefix()) ||
+                                   subtree.change().seal_id() != 0;
+  return needs_unsealed_tree && HasSealedPartition(name_space, subtree.prefix()) &&
+         !IsBugInjected("removal_ignores_nested_seal");
+}
+
 CommandResult CheckSubtree(const ShardState& state, const pb::Intent& intent, bool is_new) {
   if (auto conflict = is_new ? FindSubtreeConflict(state, intent) : std::nullopt) {
     return CommandResult::FromConflict(std::move(*conflict));
@@ -159,6 +170,8 @@ CommandResult CheckSubtree(const ShardState& state, const pb::Intent& intent, bo
       }
     }
   }
+  if (ViolatesSeal(state.name_space, subtree))
+    return CommandResult::FromError(ErrorCode::kReadOnly);
   if (is_new && !HasPartitionSpace(state.name_space.partitions(), subtree)) {
     // The trash makes room by itself, but a restore needs an operator's merges.
     return subtree.is_version_5() && !IsTrashPath(subtree.new_prefix())

@@ -64,6 +64,10 @@ CommandResult RemoveBoundary(ShardState& state, Partition& partition) {
     return CommandResult::FromError(ErrorCode::kInvalidArgument,
                                     "a directory with a quota cannot merge into its parent");
   }
+  if (partition.IsSealRoot() && !IsBugInjected("merge_drops_seal")) {
+    return CommandResult::FromError(ErrorCode::kInvalidArgument,
+                                    "a sealed directory cannot merge into its parent");
+  }
   EntrySlot slot;
   state.name_space.FindEntry(path, slot);
   if (!partition.range.IsFull() || !slot.is_delegated()) {

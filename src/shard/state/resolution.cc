@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "base/injected_bug.h"
+#include "namespace/directory_change.h"
 #include "namespace/moved_entries.h"
 #include "namespace/nesting.h"
 #include "namespace/quota.h"
@@ -23,6 +24,7 @@ void CommitSource(Namespace& name_space, const pb::SourceIntent& source) {
   EntrySlot slot;
   name_space.FindEntry(source.path(), slot);
   RIDGEWAY_CHECK(slot.exists);
+  if (source.has_change()) return ChangeDirectoryEntry(name_space, slot, source.change());
   if (!source.trash_path().empty()) {
     RIDGEWAY_COVER("shard.tree_trashed_by_transaction");
     return MoveEntryToTrash(name_space, slot, source.trash_path(), source.removed_at_ns());
@@ -110,6 +112,9 @@ void CommitIntent(ShardState& state, const pb::Intent& intent) {
     return CommitImport(state, intent.transaction().coordinator(), intent.staged());
   if (DestroysPartitions(&intent))
     return DestroyPartitions(name_space, intent.subtree().prefix(), queues_garbage);
+  if (intent.subtree().action() == pb::SubtreeIntent::CHANGE) {
+    return ChangePartitions(name_space, intent.subtree().prefix(), intent.subtree().change());
+  }
   if (intent.subtree().action() == pb::SubtreeIntent::RENAME) {
     RenamePartitions(name_space, intent.subtree().prefix(), intent.subtree().new_prefix());
     InheritRestrictions(name_space, intent.subtree().new_prefix(),

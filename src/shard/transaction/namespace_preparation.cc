@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/coverage.h"
+#include "namespace/directory_change.h"
 #include "namespace/moved_entries.h"
 #include "protocol/quota_messages.h"
 #include "shard/coordination/memory_reservation.h"
@@ -33,6 +34,11 @@ pb::SubtreeIntent MakeSubtreeIntent(pb::SubtreeIntent::Action action, std::strin
 }
 
 pb::SubtreeIntent MakeSourceSubtreeIntent(const Request& request, const pb::SourceIntent& source) {
+  if (source.has_change()) {
+    pb::SubtreeIntent intent = MakeSubtreeIntent(pb::SubtreeIntent::CHANGE, request.path);
+    *intent.mutable_change() = source.change();
+    return intent;
+  }
   if (!source.trash_path().empty()) {
     return MakeSubtreeIntent(pb::SubtreeIntent::RENAME, request.path, source.trash_path());
   }
@@ -63,6 +69,10 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context,
       source_intent_id_(source_intent.id()),
       source_subtree_(MakeSourceSubtreeIntent(request, source_intent.source())) {
   GetIntentIds(context.state.shard()).push_back(source_intent_id_);
+  if (source_subtree_.has_change()) {
+    PrepareDirectoryChange();
+    return;
+  }
   // A decoded Request keeps the stale fields of other operations.
   const std::string_view destination =
       request.operation == Operation::kRename ? request.destination : std::string_view();
@@ -106,6 +116,20 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb
   StartSubtree(std::move(pin), hints);
 }
 
+void NamespacePreparation::PrepareDirectoryChange() {
+  const Namespace& name_space = context_.state.name_space;
+  const Entry directory = GetChangedDirectory(source_subtree_.change());
+  source_id_ = directory.id;
+  AppendReplyEntry(directory, replaced_entry_, name_space.GetVersionBase(directory.id));
+  EntrySlot source;
+  name_space.FindEntry(source_subtree_.prefix(), source);
+  if (source.is_delegated()) return PrepareParticipants(source);
+  if (TryReserveRouteMemory(context_.node, source.path.size())) {
+    return DelegateSource(DelegationRequirement::kRequired);
+  }
+  AcceptVote(CommandResult::FromError(ErrorCode::kNoSpace).reply);
+}
+
 void NamespacePreparation::MeasureStream(DirectoryKey children_key) {
   stream_ = std::make_unique<DirectoryStream>(context_, children_key);
   stream_->MeasureDirectory([this](bool is_within_limit) {
@@ -129,7 +153,8 @@ void NamespacePreparation::DelegateSource(DelegationRequirement requirement,
     EntrySlot source;
     context_.state.name_space.FindEntry(source_subtree_.prefix(), source);
     destination_.clear_stream();
-    DescribeSource(context_.state.name_space, source, destination_);
+    if (!source_subtree_.has_change())
+      DescribeSource(context_.state.name_space, source, destination_);
     PrepareParticipants(source);
   };
   delegator_.Delegate(source_intent_id_, source_id_, requirement, guard_.Wrap(on_reply));
@@ -255,7 +280,10 @@ void NamespacePreparation::OnSubtreeReply(Subtree& subtree, ShardId shard,
     AcceptVote(CommandResult::FromError(ErrorCode::kNoSpace).reply);
     return;
   }
-  subtree.discovery.AddReply(reply);
+  // An update of a directory needs only its fragments, and no shard of a boundary below them.
+  const bool includes_descendants =
+      !subtree.intent.has_change() || subtree.intent.change().has_seal_id();
+  subtree.discovery.AddReply(reply, includes_descendants);
   CallNewShards(subtree);
 }
 

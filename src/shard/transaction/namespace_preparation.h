@@ -17,6 +17,7 @@ class NamespacePreparation final : public Preparation {
   // A client's rename, rmdir or remove_tree, whose source intent is already applied. Prepares the
   // destination, and each partition below a delegated source or a replaced delegated directory.
   // A source directory that can be neither carried nor streamed is delegated first.
+  // Or a client's change of a seal, or update of a delegated directory.
   // `principal` is that of the client, or null for the shard's own write.
   NamespacePreparation(const ShardContext& context, const pb::Intent& source_intent,
                        const Request& request, const Principal* principal,
@@ -39,6 +40,7 @@ class NamespacePreparation final : public Preparation {
     Round round = Round::kProbe;
   };
 
+  void PrepareDirectoryChange();
   void MeasureStream(DirectoryKey children_key);
   // If the shard has no room for the boundary, the write fails with `error_at_limit`, or with kOk
   // its client retries.
@@ -68,7 +70,7 @@ class NamespacePreparation final : public Preparation {
   std::unique_ptr<DirectoryStream> stream_;
   std::list<Subtree> subtrees_;
   size_t open_step_count_ = 0;
-  std::string replaced_entry_;
+  std::string replaced_entry_;  // Or the changed directory.
   // The client may not write their parents. If it could remove such a directory with its quota, it
   // could create one without.
   std::vector<std::string> protected_quota_paths_;

@@ -20,13 +20,13 @@ void SubtreeDiscovery::AddHints(const RouteList& hints) {
 
 std::vector<ShardId> SubtreeDiscovery::TakeNewShards() { return std::exchange(new_shards_, {}); }
 
-void SubtreeDiscovery::AddReply(const pb::ShardReply& reply) {
+void SubtreeDiscovery::AddReply(const pb::ShardReply& reply, bool includes_descendants) {
   ++reply_count_;
   if (!reply.routes().empty()) owners_.push_back(reply.routes(0).shard());
   for (const pb::Route& route : reply.routes()) {
     partitions_[route.directory_id()].Assign(ToFragment(route));
   }
-  AddHints(reply.boundary_hints());
+  if (includes_descendants) AddHints(reply.boundary_hints());
   for (const pb::Route& route : reply.forwardings()) {
     forwardings_.emplace(route.directory_id(), route.shard());
   }

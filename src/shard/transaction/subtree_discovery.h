@@ -32,7 +32,7 @@ class SubtreeDiscovery {
   std::vector<ShardId> TakeNewShards();
 
   // Takes the reply of a shard that TakeNewShards returned.
-  void AddReply(const pb::ShardReply& reply);
+  void AddReply(const pb::ShardReply& reply, bool includes_descendants = true);
 
   bool IsFinished() const { return reply_count_ == shards_.size(); }
 

@@ -84,6 +84,9 @@ void RecordTreeEvent(const ShardContext& context, const Principal& principal,
     event.set_kind("tree_restored");
     event.set_description(
         fmt::format("{} to {}", DescribeTrashedTree(request.path), QuoteText(request.destination)));
+  } else if (ChangesSeal(request.operation)) {
+    event.set_kind(request.operation == Operation::kSeal ? "tree_sealed" : "tree_unsealed");
+    event.set_description(QuoteText(request.path));
   } else if (IsTrashPath(request.path)) {
     event = MakePurgeEvent(request.path);
   } else {

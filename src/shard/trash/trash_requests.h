@@ -20,9 +20,9 @@ Status CheckTrashRecord(const Principal& principal, const Request& request);
 std::string EncodeTrashRemoval(const ShardContext& context, const Principal& principal,
                                Request request);
 
-// Returns true if `request` removes, purges or restores a tree.
+// Returns true if `request` removes, purges, restores, seals or unseals a tree.
 inline bool HasTreeEvent(const Request& request) {
-  return request.operation == Operation::kRemoveTree ||
+  return request.operation == Operation::kRemoveTree || ChangesSeal(request.operation) ||
          (request.operation == Operation::kRename && IsTrashPath(request.path));
 }
 

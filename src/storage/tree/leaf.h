@@ -6,6 +6,7 @@
 #include <cstring>
 #include <string_view>
 
+#include "base/attribute_block.h"
 #include "storage/tree/page.h"
 #include "storage/tree/record.h"
 #include "storage/tree/unaligned.h"
@@ -36,12 +37,15 @@ inline constexpr size_t kBaseScalarBytes = 20;
 inline constexpr char kVersionOffsetMarker = '/';
 inline constexpr size_t kVersionOffsetBytes = 5;
 
-// A location takes more than one byte, so the rule of kLeafSplitBytes implies this bound.
-inline constexpr size_t kMaxLeafLocationCount = std::max(kLeafSplitBytes, 2 * kMaxLocationCount);
+// Of a leaf's attribute blocks, and its locations at kMaxLocationBytes each. A location takes more
+// than one byte, so the rule of kLeafSplitBytes implies this bound.
+inline constexpr size_t kMaxLeafPayloadBytes =
+    std::max(kLeafSplitBytes * kMaxLocationBytes,
+             2 * (kMaxLocationCount * kMaxLocationBytes + kMaxAttributeBlockBytes));
 
 // A bound on the size of a leaf, whatever bases its records are encoded against.
 inline constexpr size_t kMaxLeafBytes =
-    kMaxLeafLocationCount * kMaxLocationBytes +
+    kMaxLeafPayloadBytes +
     (kMaxLeafSlotCount + 1) * (kSlotIndexBytes + kMaxRecordScalarBytes + kMaxNameBytes + 1);
 static_assert(kMaxLeafBytes <= UINT16_MAX);
 
@@ -147,7 +151,8 @@ inline bool CanGrow(size_t slot_count, size_t size_bytes, const EntryKey& key,
                     const StoredEntry& entry) {
   const size_t growth_bytes = 2 * (kSlotIndexBytes + key.name.size()) + kBaseScalarBytes +
                               kMaxRecordScalarBytes +
-                              entry.attributes.locations.size() * kMaxLocationBytes;
+                              entry.attributes.locations.size() * kMaxLocationBytes +
+                              entry.attributes.attribute_block.size();
   return slot_count + 2 <= kMaxLeafSlotCount && size_bytes + growth_bytes <= kLeafSplitBytes;
 }
 

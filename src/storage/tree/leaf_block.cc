@@ -24,7 +24,7 @@ bool HasValidIndex(const Leaf& leaf) {
 
 bool HasValidSlots(const Leaf& leaf) {
   RunBase base;
-  size_t location_count = 0;
+  size_t payload_bytes = 0;
   for (size_t slot = 0; slot < leaf.slot_count; ++slot) {
     const std::string_view data = leaf.GetSlotData(slot);
     if (leaf.IsBase(slot)) {
@@ -34,10 +34,10 @@ bool HasValidSlots(const Leaf& leaf) {
     } else {
       const RecordReader reader(base, data);
       if (!reader.IsValid()) return false;
-      location_count += reader.location_count();
+      payload_bytes += reader.location_count() * kMaxLocationBytes + reader.attribute_bytes();
     }
   }
-  return location_count <= kMaxLeafLocationCount;
+  return payload_bytes <= kMaxLeafPayloadBytes;
 }
 
 // Parses the next leaf of `reader`, which is not empty.

@@ -78,7 +78,8 @@ void LeafBuilder::AddEntry(const EntryKey& key, const StoredEntry& entry) {
 
 void LeafBuilder::AddRecord(const RunBase& base, const EntryKey& key, const StoredEntry& entry) {
   RIDGEWAY_CHECK(key.name.size() <= kMaxNameBytes);
-  RIDGEWAY_CHECK(entry.attributes.locations.size() <= kMaxLocationCount);
+  RIDGEWAY_CHECK(entry.attributes.locations.size() <= kMaxLocationCount &&
+                 entry.attributes.attribute_block.size() <= kMaxAttributeBlockBytes);
   FinishSlot(key.hash, EncodeRecord(base, key.name, entry, GetDataEnd()));
 }
 

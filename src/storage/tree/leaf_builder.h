@@ -8,7 +8,7 @@
 namespace ridgeway::tree {
 
 // Assembles a leaf from new entries and the slots of other leaves. The caller keeps the result
-// within kMaxLeafSlotCount and kMaxLeafLocationCount.
+// within kMaxLeafSlotCount and kMaxLeafPayloadBytes.
 class LeafBuilder {
  public:
   // Leaves the buffers uninitialized, even under value initialization.

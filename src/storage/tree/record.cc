@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/attribute_block.h"
 #include "storage/tree/unaligned.h"
 
 namespace ridgeway::tree {
@@ -40,6 +41,10 @@ constexpr BitField kVersionWidth{0, 3};
 constexpr BitField kChildrenKeyWidth{3, 3};
 constexpr BitField kIsDelegated{6, 1};
 constexpr BitField kHasNesting{7, 1};
+
+// No extension has a version width of 0. Such a byte announces an attribute block instead.
+constexpr BitField kBlockSize{3, 4};  // The maximum value means that the size follows.
+constexpr BitField kExtensionFollows{7, 1};
 
 constexpr unsigned kShardBitCount = 16;
 constexpr uint8_t kWidthBytes[] = {0, 1, 2, 3, 4, 5, 6, 8};
@@ -91,8 +96,21 @@ uint32_t WriteExtension(const StoredEntry& entry, uint64_t version, char*& outpu
   const uint64_t key_bits = entry.children_key ^ (attributes.is_directory() ? attributes.id : 0);
   uint32_t fields =
       kIsDelegated.Encode(entry.delegated) | kHasNesting.Encode(entry.nesting_bytes != 0);
-  if (version == 1 && key_bits == 0 && fields == 0) return 0;
+  const bool needs_extension = version != 1 || key_bits != 0 || fields != 0;
+  const uint32_t block_bytes = attributes.attribute_block.size();
+  if (block_bytes != 0) [[unlikely]] {
+    *output++ =
+        static_cast<char>(kBlockSize.Encode(std::min(block_bytes, kBlockSize.GetMaxValue())) |
+                          kExtensionFollows.Encode(needs_extension));
+    if (block_bytes >= kBlockSize.GetMaxValue())
+      output = StoreUnaligned<uint16_t>(block_bytes, output);
+  }
+  if (!needs_extension) return kHasExtension.Encode(block_bytes != 0);
   char* descriptor = output++;
+  if (version == 0) {
+    *output++ = 0;
+    fields |= kVersionWidth.Encode(1);
+  }
   fields |= WriteInteger(kVersionWidth, version, output);
   fields |= WriteInteger(kChildrenKeyWidth, key_bits, output);
   if (entry.nesting_bytes != 0) output = StoreUnaligned(entry.nesting_bytes, output);
@@ -168,6 +186,9 @@ char* EncodeRecord(const RunBase& base, std::string_view name, const StoredEntry
   }
   header |= WriteLocations(attributes.locations, output);
   std::memcpy(record, &header, kHeaderBytes);
+  if (!attributes.attribute_block.empty()) [[unlikely]] {
+    output = std::ranges::copy(attributes.attribute_block, output).out;
+  }
   return std::ranges::copy(packed.infix, output).out;
 }
 
@@ -190,7 +211,14 @@ RecordReader::RecordReader(const RunBase& base, std::string_view record)
   size_ = ReadInteger(kSizeWidth.Decode(header), input);
   const bool is_directory = DecodeType(header) == EntryType::kDirectory;
   children_key_ = is_directory ? id_ : 0;
-  if (kHasExtension.Decode(header)) {
+  bool has_extension = kHasExtension.Decode(header);
+  if (has_extension && kVersionWidth.Decode(*input) == 0) {
+    const auto fields = static_cast<uint8_t>(*input++);
+    has_extension = kExtensionFollows.Decode(fields);
+    attribute_bytes_ = kBlockSize.Decode(fields);
+    if (attribute_bytes_ == kBlockSize.GetMaxValue()) attribute_bytes_ = ReadInteger(2, input);
+  }
+  if (has_extension) {
     const auto fields = static_cast<uint8_t>(*input++);
     delegated_ = kIsDelegated.Decode(fields);
     version_ = ReadInteger(kVersionWidth.Decode(fields), input);
@@ -205,7 +233,8 @@ RecordReader::RecordReader(const RunBase& base, std::string_view record)
 
   const size_t location_bit_count =
       8 * (kObjectWidth.Decode(header) + 1) + kServerBitCounts[kServerWidth.Decode(header)];
-  const size_t name_offset = input - record.data() + (location_count_ * location_bit_count + 7) / 8;
+  const size_t name_offset =
+      input - record.data() + (location_count_ * location_bit_count + 7) / 8 + attribute_bytes_;
   truncated_ = name_offset > record.size();
   name_ = {.prefix_length = static_cast<uint8_t>(affix_lengths),
            .suffix_length = static_cast<uint8_t>(affix_lengths >> 8),
@@ -215,7 +244,7 @@ RecordReader::RecordReader(const RunBase& base, std::string_view record)
 
 bool RecordReader::IsValid() const {
   return !truncated_ && location_count_ <= kMaxLocationCount &&
-         IsValidPackedName(name_, name_template_);
+         attribute_bytes_ <= kMaxAttributeBlockBytes && IsValidPackedName(name_, name_template_);
 }
 
 void RecordReader::DecodeEntry(StoredEntry& entry) const {
@@ -225,6 +254,10 @@ void RecordReader::DecodeEntry(StoredEntry& entry) const {
   attributes.size = size_;
   attributes.mtime_ns = static_cast<int64_t>(mtime_ns_);
   attributes.version = version_;
+  attributes.attribute_block.clear();
+  if (attribute_bytes_ != 0) [[unlikely]] {
+    attributes.attribute_block.assign(name_.infix.data() - attribute_bytes_, attribute_bytes_);
+  }
   entry.children_key = children_key_;
   entry.delegated = delegated_;
   entry.nesting_bytes = nesting_bytes_;

@@ -14,12 +14,14 @@
 //   id               zigzag difference from RunBase::id, without its low 16 bits if they are zero
 //   mtime_ns         zigzag difference from RunBase::mtime_ns
 //   size
+//   block size       optional: 1 byte with a version width of 0, and 2 more if it cannot hold it
 //   extension        optional: 1 byte of widths and flags, version, children_key XOR its default
 //   nesting_bytes    optional, 2 bytes: present if a flag of the extension says so
 //   location count   optional, 2 bytes: present if the header cannot hold it
 //   affix lengths    optional, 2 bytes
 //   objects          1 to 8 bytes each
 //   servers          4 to 32 bits each, padded to a byte
+//   attribute block  optional: see base/attribute_block.h
 //   name infix       up to the end of the record
 namespace ridgeway::tree {
 
@@ -27,7 +29,7 @@ namespace ridgeway::tree {
 inline constexpr size_t kRecordPaddingBytes = 8;
 
 // The maximum size of the fields that precede the objects.
-inline constexpr size_t kMaxRecordScalarBytes = 3 + 3 * 8 + 17 + 2 + 2 + 2;
+inline constexpr size_t kMaxRecordScalarBytes = 3 + 3 * 8 + 3 + 17 + 2 + 2 + 2;
 inline constexpr size_t kMaxLocationBytes = 12;
 
 // A recovery adds at least this to the version of each file, in multiples of kVersionOffsetUnit.
@@ -61,6 +63,7 @@ class RecordReader {
 
   bool IsValid() const;
   size_t location_count() const { return location_count_; }
+  size_t attribute_bytes() const { return attribute_bytes_; }
 
   // These require a valid record.
   std::string_view DecodeName(NameBuffer& buffer) const {
@@ -78,6 +81,7 @@ class RecordReader {
   bool delegated_ = false;
   bool truncated_;
   uint16_t nesting_bytes_ = 0;
+  uint16_t attribute_bytes_ = 0;  // They end where the name starts.
   size_t location_count_;
   const char* objects_;
   PackedName name_;
