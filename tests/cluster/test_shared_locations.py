@@ -131,7 +131,8 @@ def test_suspension_that_is_ended_during_the_restore_returns(create_cluster, tmp
         target, ridgeway.Client(target.config_path, timeout=60),
         ["restore", tmp_path / "backup", "--threads=1", "--timeout=60"], signal.SIGSTOP)
     try:
-        target.run("garbage", "resume", "shared-locations")
+        _, (reason,) = get_queue_state(target)
+        target.run("garbage", "resume", reason)
     finally:
         process.send_signal(signal.SIGCONT)
     assert process.wait() == 0

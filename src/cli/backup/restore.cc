@@ -9,14 +9,11 @@
 #include "cli/backup/restore_source.h"
 #include "cli/backup/restored_locations.h"
 #include "cli/backup/trash_staging.h"
-#include "cli/cut/cut_retry.h"
-#include "cli/garbage/live_locations.h"
 #include "cli/garbage/restore_guard.h"
 #include "cli/garbage/shared_locations.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
 #include "protocol/frame.h"
-#include "shard/recovery/suspension.h"
 
 namespace ridgeway {
 namespace {
@@ -148,14 +145,14 @@ Status RecordRestoreEvent(Session& session, std::string_view file_path, const Re
 
 Status CreateEntries(Session& session, const BackupReader& backup, const RestoreScope& scope,
                      TrashStaging& trash, RestoredLocations& locations, ImportOptions options,
-                     CreateOutcomes& outcomes) {
+                     RestoreGuard& guard) {
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
+  options.check_before_batch = [&] { return guard.CheckBeforeCreates(); };
   options.on_create_result = [&](const EntryRecord& record, ErrorCode code) {
     const bool exists = code == ErrorCode::kOk || code == ErrorCode::kExists;
     if (code == ErrorCode::kOk) locations.MarkCreated(record);
-    if (code == ErrorCode::kExists) outcomes.has_existing_path = true;
-    if (code == ErrorCode::kOutcomeUnknown) outcomes.has_unknown_outcome = true;
+    if (code == ErrorCode::kOutcomeUnknown) guard.RecordUnknownOutcome();
     if (!exists) trash.AddMissingFile(record.path);
   };
   Status skipped_entry_status;         // With --keep-going.
@@ -190,40 +187,6 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
   RIDGEWAY_RETURN_IF_ERROR(trash_status);
   RIDGEWAY_RETURN_IF_ERROR(RestoreQuotas(session, root_quotas));
   return skipped_entry_status;
-}
-
-Status CheckRestoredOwnersAreUnique(Session& session, const RestoredLocations& locations) {
-  const auto walk_owners = [&](OwnerVisitor visit_owner) {
-    std::vector<Location> restored;
-    return WalkOwners(session, [&](std::string_view directory, std::string_view name,
-                                   std::span<const Location> file_locations) {
-      restored.clear();
-      for (const Location& location : file_locations) {
-        if (locations.IsRestored(location)) restored.push_back(location);
-      }
-      return visit_owner(directory, name, restored);
-    });
-  };
-  return RetryIfReplicasMove(session, [&]() -> Status {
-    RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocations(walk_owners));
-    return CheckNoLocationIsShared(
-        shared, "a concurrent restore or client has created copies; keep one file of each");
-  });
-}
-
-// Concurrent restores can each search for owners before the other creates its files. The one that
-// finishes last finds both copies here.
-Status SuspendUnlessOwnersAreUnique(Session& session, const RestoredLocations& locations) {
-  const Status status = CheckRestoredOwnersAreUnique(session, locations);
-  if (status.ok()) return {};
-  const Status suspension = SuspendGarbageDelivery(session, kSharingSuspension);
-  PrintMessage(
-      suspension.ok()
-          ? fmt::format("warning: no garbage is delivered until 'ridgeway garbage resume {}'",
-                        kSharingSuspension)
-          : "warning: cannot suspend the delivery of garbage; stop the collectors: " +
-                suspension.message());
-  return AddContext("the final search for shared locations failed", status);
 }
 
 Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backup,
@@ -268,7 +231,6 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
     adds_owners |= has_restored_owner;
   }
 
-  CreateOutcomes outcomes;
   const auto restore_entries = [&]() -> Status {
     RIDGEWAY_RETURN_IF_ERROR(RecordRestoreEvent(session, backup.path(), scope));
     if (is_whole_backup) {
@@ -277,24 +239,15 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
     }
     TrashStaging trash(scope.trash_staging_path, verified.source->GetStagedTrees(),
                        verified.source->skipped_trees());
-    return AddContext(
-        "the restore is incomplete",
-        CreateEntries(session, backup, scope, trash, locations, request.import, outcomes));
+    return AddContext("the restore is incomplete", CreateEntries(session, backup, scope, trash,
+                                                                 locations, request.import, guard));
   };
-  const auto create_files = [&] {
-    Status status = guard.CreateFiles(
-        scope.path, [&](const Location& location) { return locations.IsRestored(location); },
-        restore_entries, [&](const Location& location) { return locations.IsCreated(location); },
-        outcomes);
-    // With `adds_owners`, GuardSharedLocations suspends the delivery and searches.
-    if (!guard.may_deliver() || adds_owners || locations.empty()) return status;
-    Status sharing = SuspendUnlessOwnersAreUnique(session, locations);
-    if (status.ok()) return sharing;
-    if (!sharing.ok()) PrintMessage(sharing.ToString());
-    return status;
-  };
-  RIDGEWAY_RETURN_IF_ERROR(guard.GuardSharedLocations(scope.path + '\0' + scope.destination,
-                                                      adds_owners, create_files, outcomes));
+  const std::string restore_name =
+      scope.destination == scope.path ? scope.path : scope.path + '\0' + scope.destination;
+  RIDGEWAY_RETURN_IF_ERROR(guard.RunUnderSuspension(
+      restore_name, adds_owners,
+      [&](const Location& location) { return locations.IsRestored(location); },
+      [&](const Location& location) { return locations.IsCreated(location); }, restore_entries));
   if (is_whole_backup && !is_same_cluster) {
     RIDGEWAY_RETURN_IF_ERROR(CompleteRestore(session, metadata));
   }

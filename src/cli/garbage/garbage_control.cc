@@ -141,6 +141,11 @@ pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies) {
   return newest;
 }
 
+bool MayDeliverLocations(const pb::GarbageReply& queue) {
+  return queue.header().settings().enabled() || queue.header().location_count() > 0 ||
+         queue.has_unqueued_trees();
+}
+
 bool HasSuspension(const GarbageReplies& replies, std::string_view reason) {
   return std::ranges::any_of(replies, [&](const pb::GarbageReply& reply) {
     return std::ranges::count(reply.header().suspensions(), reason) > 0;

@@ -19,6 +19,8 @@ using GarbageReplies = std::vector<pb::GarbageReply>;
 using QueueEnds = std::map<ShardId, uint64_t>;
 using LocationPredicate = absl::FunctionRef<bool(const Location&)>;
 
+inline constexpr auto kIsAnyLocation = [](const Location&) { return true; };
+
 // Asks each shard once. The reply of a shard that does not answer has an error.
 Result<GarbageReplies> PollGarbageQueues(Session& session);
 
@@ -27,6 +29,9 @@ Result<GarbageReplies> DescribeGarbageQueues(Session& session,
                                              const std::set<ShardId>& skipped_shards = {});
 
 pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies);
+
+// A disabled queue still delivers its backlog.
+bool MayDeliverLocations(const pb::GarbageReply& queue);
 
 // Returns true if any shard has it.
 bool HasSuspension(const GarbageReplies& replies, std::string_view reason);

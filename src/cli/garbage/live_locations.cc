@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
@@ -15,11 +17,13 @@ namespace {
 
 using LocationSet = absl::flat_hash_set<std::pair<uint64_t, uint32_t>>;  // Object and server.
 
-Result<LocationSet> ReadBacklog(Session& session, const QueueEnds& ends) {
+Result<LocationSet> ReadBacklog(Session& session, const QueueEnds& starts, const QueueEnds& ends,
+                                LocationPredicate is_selected = kIsAnyLocation) {
   LocationSet backlog;
-  RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(session, ends, [&](const Location& location) {
-    backlog.emplace(location.object, location.server);
-  }));
+  const auto add_location = [&](const Location& location) {
+    if (is_selected(location)) backlog.emplace(location.object, location.server);
+  };
+  RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(session, ends, add_location, starts));
   return backlog;
 }
 
@@ -33,8 +37,17 @@ Status WalkOwners(Session& session, OwnerVisitor visit) {
   });
 }
 
-Result<SharedLocations> FindSharedLocationsInCluster(Session& session) {
-  const auto walk_owners = [&](OwnerVisitor visit) { return WalkOwners(session, visit); };
+Result<SharedLocations> FindSharedLocationsInCluster(Session& session,
+                                                     LocationPredicate is_selected) {
+  const auto walk_owners = [&](OwnerVisitor visit) {
+    std::vector<Location> selected;
+    return WalkOwners(session, [&](std::string_view directory, std::string_view name,
+                                   std::span<const Location> locations) {
+      selected.clear();
+      std::ranges::copy_if(locations, std::back_inserter(selected), is_selected);
+      return visit(directory, name, selected);
+    });
+  };
   Result<SharedLocations> shared = SharedLocations();
   RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(
       session, [&] { return (shared = FindSharedLocations(walk_owners)).status(); }));
@@ -46,7 +59,7 @@ Result<QueuedLiveLocations> FindQueuedLiveLocations(Session& session,
                                                     const GarbageReplies& queues) {
   QueueEnds ends;
   for (const pb::GarbageReply& queue : queues) ends[queue.shard()] = queue.header().next_sequence();
-  RIDGEWAY_ASSIGN_OR_RETURN(backlog, ReadBacklog(session, ends));
+  RIDGEWAY_ASSIGN_OR_RETURN(backlog, ReadBacklog(session, {}, ends));
   QueuedLiveLocations queued;
   if (backlog.empty()) return queued;
   const auto add_file = [&](std::string_view directory, std::string_view name,
@@ -64,32 +77,35 @@ Result<QueuedLiveLocations> FindQueuedLiveLocations(Session& session,
   return queued;
 }
 
-Status CancelLocationsOfExistingFiles(Session& session) {
-  RIDGEWAY_ASSIGN_OR_RETURN(ends, WaitForQueueEnds(session));
-  return CancelLocationsOfExistingFiles(session, ends);
-}
-
 // A file that is deleted after the cut queues its locations again, beyond `ends`.
-Status CancelLocationsOfExistingFiles(Session& session, const QueueEnds& ends) {
-  RIDGEWAY_ASSIGN_OR_RETURN(unowned_locations, ReadBacklog(session, ends));
-  if (unowned_locations.empty()) return {};
+Status CancelLocationsOfExistingFiles(Session& session, LocationPredicate is_selected,
+                                      const QueueEnds& starts) {
+  RIDGEWAY_ASSIGN_OR_RETURN(ends, WaitForQueueEnds(session));
+  RIDGEWAY_ASSIGN_OR_RETURN(unowned_earlier, ReadBacklog(session, {}, starts, is_selected));
+  RIDGEWAY_ASSIGN_OR_RETURN(unowned_later, ReadBacklog(session, starts, ends, is_selected));
+  if (unowned_earlier.empty() && unowned_later.empty()) return {};
+  for (const auto& location : unowned_later) unowned_earlier.erase(location);
+  const auto mark_obsolete = [&](const Location& location) {
+    unowned_earlier.erase({location.object, location.server});
+    unowned_later.erase({location.object, location.server});
+  };
   RIDGEWAY_RETURN_IF_ERROR(WalkOwners(
       session, [&](std::string_view, std::string_view, std::span<const Location> locations) {
-        for (const Location& location : locations) {
-          unowned_locations.erase({location.object, location.server});
-        }
+        std::ranges::for_each(locations, mark_obsolete);
         return Status();
       }));
-  RIDGEWAY_ASSIGN_OR_RETURN(later_ends, WaitForQueueEnds(session));
-  const auto mark_superseded = [&](const Location& location) {
-    unowned_locations.erase({location.object, location.server});
+  RIDGEWAY_ASSIGN_OR_RETURN(final_ends, WaitForQueueEnds(session));
+  RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(session, final_ends, mark_obsolete, ends));
+  const auto cancel_obsolete = [&](const LocationSet& unowned, const QueueEnds& first,
+                                   const QueueEnds& end) {
+    const auto is_obsolete = [&](const Location& location) {
+      return is_selected(location) && !unowned.contains({location.object, location.server});
+    };
+    return CancelLiveLocations(session, is_obsolete, end, first);
   };
-  RIDGEWAY_RETURN_IF_ERROR(
-      VisitQueuedLocations(session, later_ends, mark_superseded, /*starts=*/ends));
-  const auto is_live = [&](const Location& location) {
-    return !unowned_locations.contains({location.object, location.server});
-  };
-  RIDGEWAY_ASSIGN_OR_RETURN(cancelled_count, CancelLiveLocations(session, is_live, ends));
+  RIDGEWAY_ASSIGN_OR_RETURN(earlier_count, cancel_obsolete(unowned_earlier, {}, starts));
+  RIDGEWAY_ASSIGN_OR_RETURN(later_count, cancel_obsolete(unowned_later, starts, ends));
+  const uint64_t cancelled_count = earlier_count + later_count;
   if (cancelled_count > 0) {
     PrintMessage(fmt::format("removed {} locations of existing files from the garbage queue",
                              cancelled_count));

@@ -8,7 +8,9 @@ namespace ridgeway {
 // An OwnerWalker for the live and trashed files of a new cut.
 Status WalkOwners(Session& session, OwnerVisitor visit);
 
-Result<SharedLocations> FindSharedLocationsInCluster(Session& session);
+// Compares only the locations that `is_selected` accepts.
+Result<SharedLocations> FindSharedLocationsInCluster(
+    Session& session, LocationPredicate is_selected = kIsAnyLocation);
 
 // The locations that both a garbage queue and a live or trashed file have.
 struct QueuedLiveLocations {
@@ -19,12 +21,13 @@ struct QueuedLiveLocations {
 // Holds the backlog of `queues` in memory. Unless that is empty, reads the whole namespace.
 Result<QueuedLiveLocations> FindQueuedLiveLocations(Session& session, const GarbageReplies& queues);
 
-// Removes each location that a live or trashed file has from the garbage queues, and prints their
-// number. Reads the whole namespace, and holds the backlog in memory. Suspend the delivery first.
-Status CancelLocationsOfExistingFiles(Session& session);
-
-// The same for the locations before `ends`. Also removes each of those that a deletion has queued
-// again since, so that it gets the whole delay.
-Status CancelLocationsOfExistingFiles(Session& session, const QueueEnds& ends);
+// Removes each location that `is_selected` accepts and that a live or trashed file has from the
+// garbage queues, and prints their number. If a location is queued both before and from `starts`,
+// or again during the call, removes the earlier copy, so that it gets the whole delay. Holds the
+// selected backlog in memory, and unless that is empty, reads the whole namespace. Suspend the
+// delivery first.
+Status CancelLocationsOfExistingFiles(Session& session,
+                                      LocationPredicate is_selected = kIsAnyLocation,
+                                      const QueueEnds& starts = {});
 
 }  // namespace ridgeway

@@ -61,23 +61,18 @@ Status WaitForAllVoters(Session& session, const GarbageReplies& queues) {
   return WaitForSuccess(check_voters, session.GetTimeout(kVoterTimeout));
 }
 
-Status CheckOwnersAreUnique(Session& session) {
-  RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocationsInCluster(session));
-  return CheckNoLocationIsShared(
-      shared, "delete all but one file of each location, or purge them from the trash");
-}
-
 // The backlog is an owner too. It is delivered even if the queue stays off, so it comes first.
 Status EnsureOwnersAreUnique(Session& session) {
   RIDGEWAY_RETURN_IF_ERROR(
       RetryIfReplicasMove(session, [&] { return CancelLocationsOfExistingFiles(session); }));
-  return CheckOwnersAreUnique(session);
+  RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocationsInCluster(session));
+  return CheckNoLocationIsShared(shared, kSharingAdvice);
 }
 
 // A shard that was added while the queue was off has inherited no suspension.
 Status ExtendRestoreSuspensions(Session& session) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-  for (const std::string& reason : ListSuspensions(queues, kUncheckedRestorePrefix)) {
+  for (const std::string& reason : ListSuspensions(queues, kRestorePrefix)) {
     if (GetEndsAtSuspension(queues, reason).size() < queues.size()) {
       RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, reason));
     }
@@ -153,16 +148,6 @@ Status EndStartSuspension(Session& session) {
   // The replacement of a voter also ends the wait.
   RIDGEWAY_RETURN_IF_ERROR(CheckNoNodeIsDown(session));
   return ResumeGarbageDelivery(session, kStartSuspension);
-}
-
-Status EndSharingSuspension(Session& session, std::string_view reason) {
-  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-  if (std::ranges::any_of(queues,
-                          [](const auto& queue) { return queue.header().settings().enabled(); })) {
-    RIDGEWAY_RETURN_IF_ERROR(CheckOwnersAreUnique(session));
-  }
-  RIDGEWAY_RETURN_IF_ERROR(CancelLocationsOfExistingFiles(session));
-  return ResumeGarbageDelivery(session, reason);
 }
 
 }  // namespace ridgeway

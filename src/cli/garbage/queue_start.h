@@ -11,6 +11,9 @@ namespace ridgeway {
 // Exists during the search of EnableGarbageQueues, and keeps a restore from creating copies.
 inline constexpr std::string_view kSearchSuspension = "enable";
 
+inline constexpr std::string_view kSharingAdvice =
+    "delete all but one file of each location, or purge them from the trash";
+
 // Without `delay_s`, the delay stays as it is. Unless `skips_search`, a queue that is off stays so
 // while files share a location. It also does while a node is down that may have no settings.
 Status EnableGarbageQueues(Session& session, std::optional<uint64_t> delay_s, bool skips_search);
@@ -26,9 +29,5 @@ void WarnIfStillSuspended(std::string_view reason, const Status& resumption);
 
 // Ends kStartSuspension, once every node is up and every voter has logged the settings.
 Status EndStartSuspension(Session& session);
-
-// Ends the suspension `reason`, unless the queue is on and files share a location. First removes
-// the locations of existing files, which the deletion of their copies has queued.
-Status EndSharingSuspension(Session& session, std::string_view reason);
 
 }  // namespace ridgeway

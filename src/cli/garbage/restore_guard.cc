@@ -6,9 +6,7 @@
 #include "base/errors.h"
 #include "base/injected_bug.h"
 #include "base/name_hash.h"
-#include "cli/environment.h"
 #include "cli/garbage/freed_data_check.h"
-#include "cli/garbage/live_locations.h"
 #include "cli/garbage/queue_start.h"
 #include "cli/interrupt.h"
 #include "cli/output.h"
@@ -18,23 +16,7 @@
 namespace ridgeway {
 namespace {
 
-constexpr std::string_view kReasonPrefix = "restore-";
 constexpr Duration kClusterTimeTimeout = 10s;
-
-Status CheckSuspensionHasLasted(Session& session, const std::string& reason,
-                                const QueueEnds& ends) {
-  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-  for (const pb::GarbageReply& queue : queues) {
-    if (!ends.contains(queue.shard()) ||
-        std::ranges::count(queue.header().suspensions(), reason) > 0)
-      continue;
-    return Status(ErrorCode::kOutcomeUnknown,
-                  fmt::format("another command ended the suspension {} on shard {} during this "
-                              "restore; verify the data of the restored files",
-                              reason, queue.shard()));
-  }
-  return {};
-}
 
 }  // namespace
 
@@ -75,14 +57,9 @@ Status RestoreGuard::ObserveQueues(bool restores_settings) {
   if (restores_settings) {
     final_settings_ = GetRestoredSettings(initial_settings_).value_or(initial_settings_);
   }
-  // A disabled queue still delivers its backlog.
-  const auto may_deliver = [](const pb::GarbageReply& queue) {
-    return queue.header().settings().enabled() || queue.header().location_count() > 0 ||
-           queue.has_unqueued_trees();
-  };
   may_deliver_ = (final_settings_.enabled() && !IsBugInjected("restore_adds_second_owner")) ||
                  HasSuspension(queues, kSearchSuspension) ||
-                 std::ranges::any_of(queues, may_deliver);
+                 std::ranges::any_of(queues, MayDeliverLocations);
   return {};
 }
 
@@ -99,54 +76,83 @@ Status RestoreGuard::CheckQueueHasStayedOff() const {
                 "a queue that is off; run it again with --merge");
 }
 
-// The search of a concurrent 'garbage enable' cannot find the copies that do not exist yet.
-Status RestoreGuard::RestoreWhileQueueIsOff(const std::string& reason,
-                                            absl::FunctionRef<Status()> restore_entries,
-                                            const CreateOutcomes& outcomes) const {
-  Status status = SuspendGarbageDelivery(session_, reason);
-  if (status.ok()) status = CheckQueueHasStayedOff();
-  if (status.ok()) status = restore_entries();
-  const Status change = CheckQueueHasStayedOff();
-  if (change.code() == ErrorCode::kVersionMismatch) {
-    if (!status.ok() && status.message() != change.message()) PrintMessage(status.ToString());
-    RIDGEWAY_RETURN_IF_ERROR(
-        AddContext(change.message(), SuspendGarbageDelivery(session_, kSharingSuspension)));
-    WarnIfStillSuspended(kSharingSuspension, EndSharingSuspension(session_, kSharingSuspension));
-    status = AddContext("verify the data of the restored files", change);
-  } else if (!change.ok()) {
-    WarnIfStillSuspended(reason, change);
-    return status.ok() ? change : status;
+Status RestoreGuard::RunUnderSuspension(std::string_view restore_name, bool adds_owners,
+                                        LocationPredicate is_restored, LocationPredicate is_created,
+                                        absl::FunctionRef<Status()> restore_entries) {
+  const InterruptDeferral interrupt_deferral;
+  const std::string reason_prefix =
+      fmt::format("{}{:08x}-", kRestorePrefix, HashName(metadata_.cluster_id(), restore_name));
+  RIDGEWAY_ASSIGN_OR_RETURN(suspension,
+                            RestoreSuspension::BeginForRestore(session_, reason_prefix));
+  suspension_ = std::move(suspension);
+  Status status = may_deliver_ ? CheckBackupIsRestorable() : CheckQueueHasStayedOff();
+  if (!status.ok()) {
+    if (suspension_->reason() != kRestoreOverflowSuspension)
+      WarnIfStillSuspended(suspension_->reason(), suspension_->End());
+    return status;
   }
-  WarnIfStillSuspended(reason, outcomes.has_unknown_outcome
-                                   ? Status(ErrorCode::kOutcomeUnknown, "some creates got no reply")
-                                   : ResumeGarbageDelivery(session_, reason));
+  status = suspension_->TakeOverAll(reason_prefix);
+  if (status.ok()) status = restore_entries();
+  Status ending = EndSuspension(adds_owners, is_restored, is_created);
+  if (!renewal_status_.ok()) status = renewal_status_;
+  if (status.ok()) return ending;
+  if (!ending.ok()) PrintMessage(ending.ToString());
   return status;
 }
 
-Status RestoreGuard::GuardSharedLocations(std::string_view restore_name, bool adds_owners,
-                                          absl::FunctionRef<Status()> restore_entries,
-                                          const CreateOutcomes& outcomes) const {
-  if (!may_deliver_) {
-    const std::string reason = fmt::format("{}{:08x}", kUncheckedRestorePrefix,
-                                           HashName(metadata_.cluster_id(), restore_name));
-    return RestoreWhileQueueIsOff(reason, restore_entries, outcomes);
+Status RestoreGuard::CheckBeforeCreates() {
+  const std::lock_guard lock(mutex_);
+  if (renewal_status_.ok() && suspension_->IsRenewalDue()) renewal_status_ = RenewSuspension();
+  if (renewal_status_.ok()) return {};
+  return Status(ErrorCode::kUnavailable, renewal_status_.message());
+}
+
+Status RestoreGuard::RenewSuspension() {
+  RIDGEWAY_ASSIGN_OR_RETURN(has_lapsed, suspension_->Renew());
+  if (!has_lapsed) return {};
+  return AddContext(fmt::format("another command ended the suspension {} during this restore; "
+                                "verify the data of the restored files",
+                                suspension_->reason()),
+                    CheckBackupIsRestorable());
+}
+
+Status RestoreGuard::EndSuspension(bool adds_owners, LocationPredicate is_restored,
+                                   LocationPredicate is_created) {
+  const std::string& reason = suspension_->reason();
+  const std::string context =
+      fmt::format("no garbage is delivered until 'ridgeway garbage resume {}'", reason);
+  if (Status renewal = RenewSuspension(); renewal_status_.ok())
+    renewal_status_ = std::move(renewal);
+  RIDGEWAY_RETURN_IF_ERROR(AddContext(context, suspension_->CancelEarlierLocations(is_created)));
+  if (has_unknown_outcome_) {
+    return AddContext(context, Status(ErrorCode::kOutcomeUnknown, "some creates got no reply"));
   }
-  if (!adds_owners) {
-    if (initial_settings_.enabled() || !final_settings_.enabled()) return restore_entries();
-    RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocationsInCluster(session_));
-    if (shared.empty()) return restore_entries();
+  // The search of a later 'garbage enable' finds the copies of a restore with the queue off.
+  const Status change = may_deliver_ ? Status() : CheckQueueHasStayedOff();
+  if (!change.ok() && change.code() != ErrorCode::kVersionMismatch)
+    return AddContext(context, change);
+  const bool enables_queue = final_settings_.enabled() && !initial_settings_.enabled();
+  const bool searches_all =
+      adds_owners || enables_queue || suspension_->has_taken_over() || !change.ok();
+  Result<SharedLocations> shared = SharedLocations();
+  if (may_deliver_ || !change.ok()) {
+    shared = suspension_->SearchOwners(
+        [&](const Location& location) { return searches_all || is_restored(location); });
   }
-  RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session_, kSharingSuspension));
-  Status status = restore_entries();
-  // 'garbage resume' may have ended the suspension before the copies existed.
-  if (Status suspension = SuspendGarbageDelivery(session_, kSharingSuspension); status.ok()) {
-    status = std::move(suspension);
+  RIDGEWAY_RETURN_IF_ERROR(AddContext(context, shared.status()));
+  const Status sharing = CheckNoLocationIsShared(*shared, kSharingAdvice);
+  if (reason != kRestoreOverflowSuspension) {
+    WarnIfStillSuspended(reason, suspension_->End(sharing.ok() ? "" : kSharingSuspension));
+  } else if (may_deliver_) {
+    WarnIfStillSuspended(reason, Status(ErrorCode::kNoSpace,
+                                        "too many other restores are running "
+                                        "or were interrupted"));
   }
-  // After a failure, a create that got no reply could still add an owner.
-  WarnIfStillSuspended(kSharingSuspension,
-                       status.ok() ? EndSharingSuspension(session_, kSharingSuspension)
-                                   : Status(ErrorCode::kExists, "files may share locations"));
-  return status;
+  WarnIfStillSuspended(kSharingSuspension, sharing);
+  RIDGEWAY_RETURN_IF_ERROR(AddContext("verify the data of the restored files", change));
+  if (sharing.ok() || searches_all) return {};
+  return Status(ErrorCode::kExists,
+                "a concurrent restore or client has created copies of restored files");
 }
 
 Status RestoreGuard::RestoreSettings() const {
@@ -162,72 +168,6 @@ Status RestoreGuard::RestoreSettings() const {
   return StoreGarbageSettings(session_, settings);
 }
 
-Result<QueueEnds> RestoreGuard::SuspendAndSearchQueues(std::string_view reason_prefix,
-                                                       const std::string& reason,
-                                                       LocationPredicate is_restored) const {
-  RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session_, reason));
-  RIDGEWAY_RETURN_IF_ERROR(CheckBackupIsRestorable());
-  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
-  for (const std::string& earlier_reason : ListSuspensions(queues, reason_prefix)) {
-    if (earlier_reason == reason) continue;
-    RIDGEWAY_RETURN_IF_ERROR(ResumeAfterInterruption(session_, earlier_reason));
-  }
-  QueueEnds ends = GetEndsAtSuspension(queues, reason);
-  if (IsBugInjected("restore_accepts_freed_data") && is_same_cluster_) {
-    for (const auto& [shard, position] : metadata_.garbage().next_sequences()) {
-      if (ends[shard] <= position) ends.erase(shard);
-    }
-  }
-  bool is_any_queued = false;
-  RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(
-      session_, ends, [&](const Location& location) { is_any_queued |= is_restored(location); }));
-  return is_any_queued ? ends : QueueEnds();
-}
-
-Status RestoreGuard::CreateFiles(std::string_view scope_name, LocationPredicate is_restored,
-                                 absl::FunctionRef<Status()> create_files,
-                                 LocationPredicate is_created,
-                                 const CreateOutcomes& outcomes) const {
-  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
-  if (GetNewestSettings(queues).version() == 0) return create_files();
-  const std::string reason_prefix =
-      fmt::format("{}{:08x}-", kReasonPrefix, HashName(metadata_.cluster_id(), scope_name));
-  // Concurrent restores each need a suspension.
-  const std::string reason = fmt::format("{}{:08x}", reason_prefix,
-                                         static_cast<uint32_t>(GetEnvironment().GenerateRandom()));
-  const auto resume_delivery = [&] {
-    const Status status = ResumeGarbageDelivery(session_, reason);
-    if (!status.ok()) PrintMessage("warning: " + status.message());
-  };
-  RIDGEWAY_RETURN_IF_ERROR(WaitForQueueEnds(session_).status());
-  std::optional<InterruptDeferral> interrupt_deferral(std::in_place);
-  const Result<QueueEnds> ends = SuspendAndSearchQueues(reason_prefix, reason, is_restored);
-  if (!ends.ok() || ends->empty()) {
-    resume_delivery();
-    interrupt_deferral.reset();
-    return ends.ok() ? create_files() : ends.status();
-  }
-
-  Status status = create_files();
-  // A restored file that is deleted meanwhile queues its locations again, beyond `ends`.
-  Status cancellation = outcomes.has_unknown_outcome
-                            ? Status(ErrorCode::kOutcomeUnknown, "some creates got no reply")
-                            : CancelLiveLocations(session_, is_created, *ends).status();
-  if (cancellation.ok() && outcomes.has_existing_path) {
-    cancellation = CancelLocationsOfExistingFiles(session_, *ends);
-  }
-  if (cancellation.ok()) {
-    if (status.ok()) status = CheckSuspensionHasLasted(session_, reason, *ends);
-    resume_delivery();
-    return status;
-  }
-  if (!status.ok()) PrintMessage(status.ToString());
-  return AddContext(fmt::format("the garbage queue still has locations of restored files, and "
-                                "delivers nothing until 'ridgeway garbage resume {}' removes them",
-                                reason),
-                    cancellation);
-}
-
 Status ResumeAfterInterruption(Session& session, std::string_view reason) {
   if (reason == kRecoverySuspension) {
     return MakeArgumentError(
@@ -236,13 +176,8 @@ Status ResumeAfterInterruption(Session& session, std::string_view reason) {
         reason);
   }
   if (reason == kStartSuspension) return EndStartSuspension(session);
-  if (reason == kSharingSuspension || reason.starts_with(kUncheckedRestorePrefix)) {
-    return EndSharingSuspension(session, reason);
-  }
-  if (reason.starts_with(kReasonPrefix)) {
-    RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-    RIDGEWAY_RETURN_IF_ERROR(
-        CancelLocationsOfExistingFiles(session, GetEndsAtSuspension(queues, reason)));
+  if (reason == kSharingSuspension || reason.starts_with(kRestorePrefix)) {
+    return RestoreSuspension::EndForeignSuspension(session, std::string(reason));
   }
   return ResumeGarbageDelivery(session, reason);
 }

@@ -1,20 +1,14 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <optional>
 #include <string>
 
-#include "cli/garbage/garbage_control.h"
+#include "cli/garbage/restore_suspension.h"
 #include "protocol/backup.pb.h"
 
 namespace ridgeway {
-
-// What the creates of a restore have returned, on any thread.
-struct CreateOutcomes {
-  std::atomic<bool> has_unknown_outcome = false;
-  // The file at that path may be the restored one, from another attempt, or an unrelated one.
-  std::atomic<bool> has_existing_path = false;
-};
 
 // Keeps a restore from creating files whose data a garbage collector has freed or will free.
 class RestoreGuard {
@@ -37,26 +31,23 @@ class RestoreGuard {
   // True if the queues may deliver a location, now or after RestoreSettings.
   bool may_deliver() const { return may_deliver_; }
 
-  // Runs `restore_entries`, so that no location with two owners is delivered. `adds_owners` states
-  // that it creates such files, which matters only with may_deliver. If any remain, their paths are
-  // printed, and the delivery stays suspended. Without may_deliver, it holds a suspension, and
-  // fails if the settings change. All attempts of one restore have the same `restore_name`, so the
-  // last one ends that suspension.
-  Status GuardSharedLocations(std::string_view restore_name, bool adds_owners,
-                              absl::FunctionRef<Status()> restore_entries,
-                              const CreateOutcomes& outcomes) const;
+  // Runs `restore_entries` under a RestoreSuspension. Whether or not that fails, then removes the
+  // locations that `is_created` accepts from the queues, and those of existing files that
+  // `is_restored` accepts. If some of those have
+  // two owners, prints their paths and leaves kSharingSuspension; that is an error unless
+  // `adds_owners` has announced it. Without may_deliver, it fails if the settings change instead.
+  // All attempts of one restore have the same `restore_name`, and each takes the suspensions of
+  // the earlier ones over.
+  Status RunUnderSuspension(std::string_view restore_name, bool adds_owners,
+                            LocationPredicate is_restored, LocationPredicate is_created,
+                            absl::FunctionRef<Status()> restore_entries);
+
+  // `restore_entries` calls these two on any thread. After an error it must create no more files.
+  Status CheckBeforeCreates();
+  void RecordUnknownOutcome() { has_unknown_outcome_ = true; }
 
   // Gives a cluster whose queue no administrator has configured the settings of the backup.
   Status RestoreSettings() const;
-
-  // Runs `create_files` while no location that `is_restored` accepts is delivered. Whether or not
-  // that fails, then removes those that `is_created` accepts from the queues. Call it when no live
-  // or trashed file has a restored location. All attempts of one restore have the same
-  // `scope_name`. If `create_files` sets `outcomes.has_unknown_outcome`, the delivery stays
-  // suspended, for ResumeAfterInterruption.
-  Status CreateFiles(std::string_view scope_name, LocationPredicate is_restored,
-                     absl::FunctionRef<Status()> create_files, LocationPredicate is_created,
-                     const CreateOutcomes& outcomes) const;
 
  private:
   // Returns nothing if a restore keeps `settings`.
@@ -64,14 +55,9 @@ class RestoreGuard {
 
   // Fails if a restore that compares no locations may have overlapped the start of the queue.
   Status CheckQueueHasStayedOff() const;
-  Status RestoreWhileQueueIsOff(const std::string& reason,
-                                absl::FunctionRef<Status()> restore_entries,
-                                const CreateOutcomes& outcomes) const;
-
-  // Returns the ends of the queues if they have a restored location, and otherwise no ends.
-  Result<QueueEnds> SuspendAndSearchQueues(std::string_view reason_prefix,
-                                           const std::string& reason,
-                                           LocationPredicate is_restored) const;
+  Status RenewSuspension();
+  Status EndSuspension(bool adds_owners, LocationPredicate is_restored,
+                       LocationPredicate is_created);
 
   Session& session_;
   const pb::BackupMetadata& metadata_;
@@ -80,6 +66,10 @@ class RestoreGuard {
   pb::GarbageSettings initial_settings_;
   pb::GarbageSettings final_settings_;  // Unless another command changes them.
   bool may_deliver_ = false;
+  std::atomic<bool> has_unknown_outcome_ = false;
+  std::mutex mutex_;  // For the members below and the session, while `restore_entries` runs.
+  std::optional<RestoreSuspension> suspension_;
+  Status renewal_status_;
 };
 
 // Ends a suspension that a command has left, once that is safe. After a restore, the queues may

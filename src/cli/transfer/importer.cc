@@ -220,7 +220,11 @@ void RunFileStage(Client& client, const ImportOptions& options, BoundedQueue<Bat
     has_batch = batch.has_value();
     const auto started_at = GetEnvironment().Now();
     if (has_batch && !tracker.should_abort()) {
-      (options.update ? UpdateFiles : CreateFiles)(client, batch->files, options, tracker);
+      if (const Status status = options.check_before_batch(); !status.ok()) {
+        tracker.AddRecordFailure(*batch->files.front(), status);
+      } else {
+        (options.update ? UpdateFiles : CreateFiles)(client, batch->files, options, tracker);
+      }
       progress.AddEntries(batch->files.size());
     }
     limiter.FinishBatch(GetEnvironment().Now() - started_at);

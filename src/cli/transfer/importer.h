@@ -20,6 +20,9 @@ struct ImportOptions {
   bool keep_going = false;  // Report each failed line and continue.
   bool update = false;      // Change the files that exist, instead of comparing them.
 
+  // Runs before each batch of files, on any thread. The error unavailable aborts the import.
+  std::function<Status()> check_before_batch = [] { return Status(); };
+
   // Gets the cluster's answer to the create of each file, on any thread.
   std::function<void(const EntryRecord&, ErrorCode)> on_create_result = [](const EntryRecord&,
                                                                            ErrorCode) {};

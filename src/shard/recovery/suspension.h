@@ -14,15 +14,18 @@ inline constexpr std::string_view kStartSuspension = "first-settings";
 // A restore has left files that share a location.
 inline constexpr std::string_view kSharingSuspension = "shared-locations";
 
-// Starts the reason of a restore that compares no locations, because it found the queue off.
-inline constexpr std::string_view kUncheckedRestorePrefix = "unchecked-restore-";
+// Starts the reason of each running or interrupted restore.
+inline constexpr std::string_view kRestorePrefix = "restore-";
+
+// The restores that found no room for a suspension of their own share this one, so none ends it.
+inline constexpr std::string_view kRestoreOverflowSuspension = "restore-overflow";
 
 inline constexpr uint32_t kInheritedSuspensionsFeatureVersion = 6;
 
 // True if a new shard gets `reason` with its first partition. See pb::ImportIntent.
 constexpr bool IsSuspensionInherited(std::string_view reason) {
   return reason == kStartSuspension || reason == kSharingSuspension ||
-         reason.starts_with(kUncheckedRestorePrefix);
+         reason.starts_with(kRestorePrefix);
 }
 
 }  // namespace ridgeway

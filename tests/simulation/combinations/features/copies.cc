@@ -9,17 +9,9 @@ constexpr int kUserCount = 6;
 
 // Several users copy and move files and trees by restoring parts of the latest backup to other
 // directories. So an object changes its owner and its shard, or gets several owners.
-// Open bug: concurrent restores of one location to different paths give it two owners, even with
-// the queue on. So the users avoid each other's paths, and stop if another feature restores.
 class Copies final : public Feature {
  public:
   using Feature::Feature;
-
-  void StartObserving() override {
-    world_.command_started.Subscribe([this](const CommandRecord& command) {
-      has_other_restores_ |= command.HasArgument("--merge");
-    });
-  }
 
   void RunActivePhase(Actor& actor) override {
     for (; running_user_count_ < kUserCount; ++running_user_count_) {
@@ -55,14 +47,7 @@ class Copies final : public Feature {
   void CopyEntry(Actor& actor) {
     const bool is_file = random_.GenerateBool(0.75);
     const std::string path = is_file ? paths_.SelectFile() : paths_.SelectSubdirectory();
-    const auto overlaps = [&](const std::string& other) {
-      return HasPathPrefix(path, other) || HasPathPrefix(other, path);
-    };
-    if (!backup_paths_.contains(path) || has_other_restores_ ||
-        std::ranges::any_of(restoring_paths_, overlaps)) {
-      return;
-    }
-    restoring_paths_.insert(path);
+    if (!backup_paths_.contains(path)) return;
     const bool keeps_original = random_.GenerateBool(0.25);
     const std::string directory =
         keeps_original ? std::string(GetParentPath(path)) : paths_.SelectDirectory();
@@ -71,7 +56,6 @@ class Copies final : public Feature {
                     JoinPath(directory, fmt::format("c{}", ++copy_count_)));
     if (!keeps_original) RemoveOriginal(actor, path, is_file);
     const CommandRecord restore = world_.RunCommand(actor, command);
-    restoring_paths_.erase(path);
     is_backup_refused_ |= restore.HasError("--accept-freed-data");
     if (restore.has_succeeded()) RIDGEWAY_COVER("combination.copy_restored");
   }
@@ -87,8 +71,6 @@ class Copies final : public Feature {
   const bool prefers_disabled_queue_ = random_.GenerateBool(0.35);
   std::string file_name_;  // Of the latest backup.
   std::set<std::string> backup_paths_;
-  std::set<std::string> restoring_paths_;
-  bool has_other_restores_ = false;
   bool is_backup_refused_ = false;
   int running_user_count_ = 0;
   int copy_count_ = 0;
