@@ -12,5 +12,31 @@ other created its file. Deleting one copy then freed the data of the other.
 The second search compares only restored locations and ignores paths, so a rename during the restore is no error. It costs one more walk of the
 namespace for each restore with the queue on; that time was not measured.
 
-Still open: a copy that is deleted before the other restore ends has queued its location again, and the search finds one owner. A restore that is
-interrupted does not search. `tests/cluster/test_restore_concurrency.py` has the fixed case, which fails with release 0.2.0, and an expected failure for the deleted copy.
+That left two cases open: a copy that is deleted before the other restore ends has queued its location again, and the search finds one owner. A restore that is
+interrupted does not search. `tests/cluster/test_restore_concurrency.py` has the fixed case, which fails with release 0.2.0.
+
+## The rule that closed both
+
+A second search is evidence about one moment, and the delivery ran before and after it. Now **a command ends only its own suspension, and only after a search that began after its last write.**
+Every restore holds one from before its first create. The search looks for second owners first, and then compares the whole backlog with the files. A copy that is deleted between the
+two steps is found by the first, or its location by the second. A killed restore leaves its suspension, and `garbage resume` makes the same search.
+
+| Option | Result |
+| --- | --- |
+| Restores exclude each other | Not built. Overlap is a property of locations, so all restores would have to, and a killed one blocks the rest |
+| One shared suspension, ended by the last restore | Not built. Nothing can tell which one is the last without a list of running restores, which is the same bounded table |
+| A suspension for each restore | Chosen. It replaces three kinds of suspension and two final searches, and needs no new command, so it works with nodes of 0.2.0 |
+
+`garbage resume shared-locations` had the same fault: a restore could find copies and set that suspension between the search and the resumption. So a command that ends a foreign
+suspension first replaces it by its own, and searches then.
+
+**A paused restore looks like a killed one.** `--merge` must end the suspension of an earlier attempt, and only a fence in each create could stop that attempt for certain. Instead it checks its
+suspension before a batch, once a second, and the successor waits 2 s before it searches. A batch that was already sent when the process paused can still arrive; the restore then fails and says so.
+
+**The 64 suspensions.** Restores take at most 48, which leaves room for a recovery: its suspension is not refused at apply time, but silently omitted. Further restores wait while suspensions end.
+If none ends for 5 s, they share `restore-overflow`, which only `garbage resume` ends. Before, 23 of 90 concurrent restores failed; now none does.
+
+**A wrong guess.** The first draft dropped the list of created files, since the final comparison seemed to cover it. In 2 of 90 combination seeds a location was then delivered before its delay: the restored
+file was deleted while the queue was off, so nothing replaced the old entry. The list is back, and it also saves a walk in the common case.
+
+The cost: no garbage is delivered while any restore runs.
