@@ -133,10 +133,11 @@ class Reconciler {
       if (!recovery.is_offline() && !recovery.is_unreported()) continue;
       report_.may_lack_freed_locations |=
           report_.freed_locations.FindIncompleteShard(inventory) != 0;
-      auto& summary =
-          report_.shards[inventory.shard()] = {.last_write_time_us = recovery.last_write_time_us(),
-                                               .incarnation = recovery.incarnation(),
-                                               .is_former_voter = recovery.is_former_voter()};
+      auto& summary = report_.shards[inventory.shard()] = {
+          .last_write_time_us = recovery.last_write_time_us(),
+          .incarnation = recovery.incarnation(),
+          .is_former_voter = recovery.is_former_voter(),
+          .lists_uncertain_writes = recovery.lists_uncertain_writes()};
       for (const pb::Partition& partition : inventory.space().partitions()) {
         const pb::Route& route = partition.route();
         if (!IsTrashPath(route.prefix())) {
@@ -233,6 +234,14 @@ class Reconciler {
 };
 
 }  // namespace
+
+std::set<ShardId> ReconciliationReport::ListShardsWithUnknownWrites() const {
+  std::set<ShardId> ids;
+  for (const auto& [id, shard] : shards) {
+    if (!shard.lists_uncertain_writes) ids.insert(id);
+  }
+  return ids;
+}
 
 Status Reconcile(ClusterAccess& cluster, bool accepts_freed_data, ReconciliationReport& report) {
   return Reconciler(cluster, accepts_freed_data, report).Run();

@@ -16,8 +16,13 @@ struct ReconciliationReport {
     std::set<std::string> prefixes;  // Of its partitions afterwards.
     uint64_t incarnation = 0;
     bool is_former_voter = false;
+    bool lists_uncertain_writes = false;
     bool has_trash = false;  // `prefixes` omits the partitions in the trash.
   };
+
+  // Returns the shards whose recovery began below the feature version that lists uncertain writes.
+  // The cluster's version may have risen since.
+  std::set<ShardId> ListShardsWithUnknownWrites() const;
 
   std::map<ShardId, Shard> shards;  // Those that were offline.
   Findings findings;

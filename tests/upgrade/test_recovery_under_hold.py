@@ -1,4 +1,4 @@
-"""A recovery at feature version 5, whose log cannot mark the uncertain writes."""
+"""A recovery that begins at feature version 5, whose log cannot mark the uncertain writes."""
 
 import signal
 import subprocess

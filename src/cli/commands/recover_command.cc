@@ -13,7 +13,6 @@
 #include "raft/incarnation.h"
 #include "recovery/reconciliation.h"
 #include "recovery/reformation.h"
-#include "shard/recovery/uncertain_writes.h"
 
 namespace ridgeway {
 namespace {
@@ -80,10 +79,9 @@ Status CompleteRecovery(RemoteCluster& cluster, RecoveryGuard& guard,
                   "garbage delivery stays suspended while files share a location; first delete or "
                   "purge the obsolete ones");
   }
-  if (!result.knows_uncertain_writes && !result.report.shards.empty()) {
-    std::set<ShardId> recovered_shards;
-    for (const auto& [id, shard] : result.report.shards) recovered_shards.insert(id);
-    RIDGEWAY_RETURN_IF_ERROR(guard.CancelUncertainLocations(recovered_shards));
+  if (const std::set<ShardId> shards = result.report.ListShardsWithUnknownWrites();
+      !shards.empty()) {
+    RIDGEWAY_RETURN_IF_ERROR(guard.CancelUncertainLocations(shards));
   }
   RIDGEWAY_RETURN_IF_ERROR(recovery::AcknowledgeReport(cluster, result.report));
   return guard.ResumeDelivery();
@@ -126,9 +124,6 @@ Status RunRecover(Session& session, const RecoverArguments& arguments) {
     RIDGEWAY_ASSIGN_OR_RETURN(is_recovered, WasControllerRecovered(*cluster));
     result.is_controller_recovered = is_recovered;
   }
-  RIDGEWAY_ASSIGN_OR_RETURN(cluster_status, cluster->GetStatus());
-  result.knows_uncertain_writes =
-      cluster_status.feature_version() >= kUncertainWritesFeatureVersion;
   Status status;
   if (result.leaderless_shards.empty())
     status = ReconcileAndCheck(session, *cluster, guard, arguments.accepts_freed_data, result);

@@ -67,7 +67,7 @@ std::vector<std::string> ListWarnings(const RecoveryResult& result) {
         "be "
         "missing at both paths; compare with a backup");
   }
-  if (!result.report.shards.empty() && !result.knows_uncertain_writes) {
+  if (!result.report.ListShardsWithUnknownWrites().empty()) {
     warnings.emplace_back(
         "a survivor's last writes may have been applied although their clients saw them fail; "
         "until the upgrade of the cluster is complete, a recovery cannot name them, and keeps "

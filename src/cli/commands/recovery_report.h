@@ -13,7 +13,6 @@ namespace ridgeway {
 struct RecoveryResult {
   std::set<NodeId> revoked_nodes;
   bool is_controller_recovered = false;
-  bool knows_uncertain_writes = false;  // The feature version permits that.
   std::vector<ShardId> leaderless_shards;
   std::vector<ShardId> offline_shards;
   recovery::ReconciliationReport report;

@@ -173,8 +173,9 @@ std::string GroupReformer::EncodeShardCommand(const pb::ReformGroupRequest& requ
   const Replica* replica = dependencies_.replicas.FindReplica(request.group());
   begin.set_committed_issue_time_us(
       replica == nullptr ? 0 : replica->state().retries.FindNewestIssueTimeUs());
-  if (replica != nullptr &&
-      dependencies_.map.GetFeatureVersion() >= kUncertainWritesFeatureVersion) {
+  begin.set_lists_uncertain_writes(dependencies_.map.GetFeatureVersion() >=
+                                   kUncertainWritesFeatureVersion);
+  if (replica != nullptr && begin.lists_uncertain_writes()) {
     // This includes overwritten entries, since a replica that suspects a fork keeps them.
     const raft::Group& group = *dependencies_.replicas.members().at(request.group())->group;
     if (auto writes =

@@ -318,6 +318,9 @@ void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
     recovery.set_last_write_time_us(
         newest_issue_time_us == 0 ? 0 : newest_issue_time_us - issue_time_lead_us);
   }
+  const bool is_repeated = recovery.is_offline() || recovery.is_unreported();
+  recovery.set_lists_uncertain_writes(begin.lists_uncertain_writes() &&
+                                      (!is_repeated || recovery.lists_uncertain_writes()));
   recovery.set_is_unreported(begin.has_committed_issue_time_us());
   if (begin.is_former_voter()) recovery.set_is_former_voter(true);
   if (begin.lacks_freed_locations()) recovery.set_forgotten_release_time_us(begin.issue_time_us());
