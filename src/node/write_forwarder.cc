@@ -62,9 +62,13 @@ bool WriteForwarder::TryForwardFrame(ShardId shard, const ClientOrigin& origin,
   if (leader == kNoNode || leader == messenger_.local_node()) return false;
   ByteReader reader(frame);
   Request request;
-  if (!DecodeRequest(reader, request) || !request.allows_relay) return false;
+  if (!DecodeRequest(reader, request) ||
+      (!request.allows_relay && !replicas_.FindReplica(shard)->ForwardsWrites(origin))) {
+    return false;
+  }
   const std::string principal = EncodePrincipal(*origin.principal);
   if (!TryChargeBudget(principal.size() + frame.size())) {
+    if (!request.allows_relay) return false;  // The client may reach the leader after all.
     ReplyToEachRequest(port_, origin, frame, {.disposition = Disposition::kOverloaded});
     return true;
   }

@@ -20,8 +20,8 @@ class WriteForwarder final : public ClientPort {
                  const LocalReplicas& replicas)
       : loop_(loop), port_(port), messenger_(messenger), replicas_(replicas) {}
 
-  // Returns false unless `frame` has writes with Request::allows_relay, and the local replica of
-  // `shard` knows another node as the leader.
+  // Returns false unless `frame` has writes, the local replica of `shard` knows another node as the
+  // leader, and Request::allows_relay or Replica::ForwardsWrites holds.
   bool TryForwardFrame(ShardId shard, const ClientOrigin& origin, std::string_view frame);
 
   // For PeerChannel::kForwardedWrites: the shard, an origin id, the principal and the frame.

@@ -164,8 +164,7 @@ ShardReplyCallback CallService::ToReplyCallback(raft::CallCallback respond) cons
 void CallService::HandleCall(pb::ShardRequest request, raft::CallCallback respond) {
   commands_.RaiseFeatureVersion(request.feature_version());
   if (request.has_unanswered_writes_ms()) {
-    writes_.handover().OnReport(request.unanswered_writes_ms() * 1ms);
-    return respond(std::string_view());
+    return writes_.handover().OnReport(request, ToReplyCallback(std::move(respond)));
   }
   if (context_.node.space_level == SpaceLevel::kNoWrites && StartsLoggedWork(request)) {
     RIDGEWAY_COVER("shard.call_refused_for_log_space");

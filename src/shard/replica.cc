@@ -368,6 +368,10 @@ void Replica::SetBalancerHints(const pb::BalancerHints& hints) {
   components_->load.SetHints(hints);
 }
 
+bool Replica::ForwardsWrites(const ClientOrigin& origin) const {
+  return components_->unanswered_writes.ForwardsWrites(origin);
+}
+
 std::optional<TimePoint> Replica::GetLeaderlessSince() const {
   return components_->lookups.leaderless_since();
 }

@@ -62,6 +62,9 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   // place of its own. Does nothing on a follower.
   void SplitHotDirectory(const std::string& path, const FragmentPlan& plan);
 
+  // See UnansweredWriteReporter.
+  bool ForwardsWrites(const ClientOrigin& origin) const;
+
   // See ReadService::leaderless_since.
   std::optional<TimePoint> GetLeaderlessSince() const;
 

@@ -19,7 +19,13 @@ constexpr Duration kMinRetentionTime = 300ms;
 constexpr uint64_t kMaxAppliedWritesPerRetry = 8;
 // After a stall, the leader may read the report before the writes that wait in its socket.
 constexpr Duration kDecisionDelay = 40ms;
+constexpr Duration kReportTimeout = 200ms;
+constexpr Duration kForwardingDuration = 10s;
+// A follower repeats its report only once its forwarding has expired.
+constexpr Duration kEvidenceLifetime = kForwardingDuration + 2s;
 constexpr Duration kHandoverDuration = 10s;
+constexpr size_t kMinHandoverHostCount = 16;
+constexpr int64_t kMaxHandoversPerSecond = 4;  // In the whole cluster.
 
 }  // namespace
 
@@ -31,11 +37,17 @@ void UnansweredWriteReporter::ObserveFrame(const ClientOrigin& origin, std::stri
       context_.state.IsFenced(request_)) {
     return;
   }
-  if (std::exchange(term_, context_.group.GetTerm()) != context_.group.GetTerm()) writes_.clear();
+  if (std::exchange(term_, context_.group.GetTerm()) != context_.group.GetTerm()) {
+    writes_.clear();
+    unanswered_hosts_.clear();
+    forwarding_expiries_.clear();
+    general_forwarding_expiry_ = {};
+  }
   const TimePoint now = context_.loop.Now();
   while (!writes_.empty() && now - writes_.front().redirected_at > kMaxUnansweredDuration) {
     writes_.pop_front();
   }
+  if (writes_.empty()) unanswered_hosts_.clear();
   const RedirectedWrite write{request_.write_id, now, ++retry_count_,
                               context_.metrics.applied_write_count};
   const auto first = std::ranges::find_if(writes_, [&](const RedirectedWrite& other) {
@@ -48,26 +60,77 @@ void UnansweredWriteReporter::ObserveFrame(const ClientOrigin& origin, std::stri
     return;
   }
   const Duration duration = now - first->redirected_at;
-  if (duration < kMinUnansweredDuration || now < next_report_at_ ||
+  if (duration < kMinUnansweredDuration ||
       write.applied_write_count - first->applied_write_count >
           kMaxAppliedWritesPerRetry * (write.retry_count - first->retry_count)) {
     return;
   }
-  next_report_at_ = now + kMinUnansweredDuration;
-  pb::ShardRequest report;
-  report.set_unanswered_writes_ms(duration / 1ms);
-  caller_.Call(context_.state.shard(), report, kMinUnansweredDuration,
-               [](const pb::ShardReply&) {});
+  if (unanswered_hosts_.size() < kMinHandoverHostCount) unanswered_hosts_.insert(origin.address.ip);
+  if (now >= next_report_at_) SendReport(duration);
 }
 
-void UnreachableLeaderHandover::OnReport(Duration unanswered_duration) {
-  const TimePoint since = context_.loop.Now() - unanswered_duration;
-  if (timer_.IsRunning() || since + kWriteTimeoutSlack < started_at_) return;
-  timer_.Start(kDecisionDelay, [this, since] {
-    if (write_delayed_at_ >= since - kMinUnansweredDuration) return;
+void UnansweredWriteReporter::SendReport(Duration unanswered_duration) {
+  const TimePoint now = context_.loop.Now();
+  next_report_at_ = now + kMinUnansweredDuration;
+  std::erase_if(forwarding_expiries_, [now](const auto& item) { return item.second <= now; });
+  std::set<HostAddress> hosts = std::exchange(unanswered_hosts_, {});
+  const size_t host_count =
+      hosts.size() + std::ranges::count_if(forwarding_expiries_, [&](const auto& item) {
+        return !hosts.contains(item.first);
+      });
+  pb::ShardRequest report;
+  report.set_unanswered_writes_ms(unanswered_duration / 1ms);
+  report.set_unanswered_host_count(host_count);
+  caller_.Call(context_.state.shard(), report, kReportTimeout,
+               [this, hosts = std::move(hosts), host_count](const pb::ShardReply& reply) {
+                 if (reply.outcome() != pb::ShardReply::OK) return;
+                 RIDGEWAY_COVER("shard.follower_forwards_unanswered_writes");
+                 const TimePoint expiry = context_.loop.Now() + kForwardingDuration;
+                 if (host_count >= kMinHandoverHostCount) {
+                   general_forwarding_expiry_ = expiry;
+                   return;
+                 }
+                 for (const HostAddress& host : hosts) forwarding_expiries_[host] = expiry;
+               });
+}
+
+bool UnansweredWriteReporter::ForwardsWrites(const ClientOrigin& origin) const {
+  if (term_ != context_.group.GetTerm()) return false;
+  const auto found = forwarding_expiries_.find(origin.address.ip);
+  const TimePoint host_expiry = found == forwarding_expiries_.end() ? TimePoint() : found->second;
+  return context_.loop.Now() < std::max(host_expiry, general_forwarding_expiry_);
+}
+
+void UnreachableLeaderHandover::OnReport(const pb::ShardRequest& report,
+                                         ShardReplyCallback respond) {
+  const TimePoint since = context_.loop.Now() - report.unanswered_writes_ms() * 1ms;
+  auto decide = [this, since, host_count = report.unanswered_host_count(),
+                 respond = std::move(respond)]() mutable {
+    pb::ShardReply reply;
+    if (since + kWriteTimeoutSlack < started_at_ ||
+        write_delayed_at_ >= since - kMinUnansweredDuration) {
+      reply.set_outcome(pb::ShardReply::CONFLICT);
+    } else if (host_count >= kMinHandoverHostCount) {
+      ScheduleHandover();
+    }
+    respond(reply);
+  };
+  context_.loop.StartTimer(kDecisionDelay, guard_.Wrap(std::move(decide)));
+}
+
+// The shards take turns by the wall time. That bounds the cluster's rate without the controller.
+void UnreachableLeaderHandover::ScheduleHandover() {
+  evidence_expiry_ = context_.loop.Now() + kEvidenceLifetime;
+  if (handover_timer_.IsRunning()) return;
+  const Duration slot = Duration(1s) / kMaxHandoversPerSecond;
+  const Duration period = slot * std::max<int64_t>(context_.node.cluster.GetShardCount(), 1);
+  const Duration phase = context_.loop.GetWallTimeNs() * 1ns % period;
+  handover_timer_.Start((slot * context_.state.shard() + period - phase) % period, [this] {
+    if (context_.loop.Now() >= evidence_expiry_) return;
     RIDGEWAY_COVER("shard.unreachable_leader_hands_over");
     spdlog::warn(
-        "event=leader_unreachable shard={} message=[clients get no replies from this node]",
+        "event=leader_unreachable shard={} message=[many client hosts get no replies from this "
+        "node]",
         context_.state.shard());
     context_.group.AvoidLeadership(kHandoverDuration);
   });

@@ -1,15 +1,20 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <map>
+#include <set>
+#include <vector>
 
 #include "shard/coordination/shard_caller.h"
 
 // A leader whose peers still reach it cannot see that its clients do not. Its followers can: a
-// client asks one of them after each timeout of a write.
+// client asks one of them after each timeout of a write. A slow client looks the same, so a few
+// client hosts only get their writes forwarded. See journal/design/clients-move-no-leader.md.
 namespace ridgeway {
 
 // On a follower. Tells the leader if a write returns that this follower has already sent there, and
-// such retries are a large part of the shard's writes.
+// such retries are a large part of the shard's writes. Unless the leader's own delays explain them,
+// the follower then forwards the writes of that client host for a while.
 class UnansweredWriteReporter {
  public:
   explicit UnansweredWriteReporter(const ShardContext& context) : context_(context) {}
@@ -17,7 +22,11 @@ class UnansweredWriteReporter {
   // For each frame of writes that the follower redirects.
   void ObserveFrame(const ClientOrigin& origin, std::string_view frame);
 
+  bool ForwardsWrites(const ClientOrigin& origin) const;
+
  private:
+  using HostAddress = decltype(Address::ip);
+
   struct RedirectedWrite {
     WriteId id;
     TimePoint redirected_at;
@@ -28,16 +37,22 @@ class UnansweredWriteReporter {
 
   static constexpr size_t kMaxWriteCount = 32;
 
+  void SendReport(Duration unanswered_duration);
+
   const ShardContext& context_;
   ShardCaller caller_{context_};
   boost::circular_buffer<RedirectedWrite> writes_{kMaxWriteCount};  // Of `term_`, the oldest first.
   uint64_t term_ = 0;
   uint64_t retry_count_ = 0;  // In frames.
   TimePoint next_report_at_;
-  Request request_;  // Only keeps its capacity between uses.
+  std::set<HostAddress> unanswered_hosts_;  // Since the last report.
+  std::map<HostAddress, TimePoint> forwarding_expiries_;
+  TimePoint general_forwarding_expiry_;  // For all hosts.
+  Request request_;                      // Only keeps its capacity between uses.
 };
 
-// On the leader. Hands over after such a report, unless its own delays explain the retries.
+// On the leader. Confirms such a report unless its own delays explain the retries, and then hands
+// over if the report is about many client hosts.
 class UnreachableLeaderHandover {
  public:
   explicit UnreachableLeaderHandover(const ShardContext& context) : context_(context) {}
@@ -45,13 +60,18 @@ class UnreachableLeaderHandover {
   // A write has reached this leader, but its reply may come after the client's timeout.
   void OnWriteDelayed() { write_delayed_at_ = context_.loop.Now(); }
 
-  void OnReport(Duration unanswered_duration);
+  // The reply's outcome is OK if it confirms `report`, and else CONFLICT.
+  void OnReport(const pb::ShardRequest& report, ShardReplyCallback respond);
 
  private:
+  void ScheduleHandover();
+
   const ShardContext& context_;
   const TimePoint started_at_ = context_.loop.Now();  // An older report is about another leader.
   TimePoint write_delayed_at_ = TimePoint::min();
-  Timer timer_{context_.loop};
+  TimePoint evidence_expiry_;
+  Timer handover_timer_{context_.loop};
+  CallbackGuard guard_;
 };
 
 }  // namespace ridgeway

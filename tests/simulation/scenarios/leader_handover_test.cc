@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <deque>
+
 #include "base/coverage.h"
 #include "client/client_factory.h"
 #include "simulation/scenarios/open_loop_load.h"
@@ -104,7 +106,7 @@ class UnreachableLeaderTest : public LeaderHandoverTest,
  protected:
   UnreachableLeaderTest() { OfferCreates(load_, rate_, 1s); }
 
-  void ExpectHandover() {
+  void ExpectPromptWrites() {
     const OpenLoopLoad::Summary summary = OfferCreates(load_, rate_, 15s);
     EXPECT_EQ(summary.failed_count, 0);
     EXPECT_LT(summary.max_ms, 500);
@@ -114,17 +116,78 @@ class UnreachableLeaderTest : public LeaderHandoverTest,
   const double rate_ = 10.0 * static_cast<double>(GetParam());
 };
 
-TEST_P(UnreachableLeaderTest, HandsOverIfRequestsAreLost) {
+TEST_P(UnreachableLeaderTest, WritesSucceedIfRequestsAreLost) {
   network_.BlockOneWay(load_.address(), leader_address_);
-  ExpectHandover();
+  ExpectPromptWrites();
 }
 
-TEST_P(UnreachableLeaderTest, HandsOverIfRepliesAreLost) {
+TEST_P(UnreachableLeaderTest, WritesSucceedIfRepliesAreLost) {
   network_.BlockOneWay(leader_address_, load_.address());
-  ExpectHandover();
+  ExpectPromptWrites();
 }
 
 INSTANTIATE_TEST_SUITE_P(, UnreachableLeaderTest, testing::Values(1, 200));
+
+// Like a client host that is short of CPU time, or behind a congested link.
+class DelayingTransport final : public ClientTransport {
+ public:
+  DelayingTransport(Process& process, const Duration& delay)
+      : loop_(process.GetLoop()), transport_(process.CreateClientTransport()), delay_(delay) {}
+
+  void SetHandler(Handler* handler) override { transport_->SetHandler(handler); }
+
+  void Send(const Address& node, GroupId destination, std::string_view frame,
+            Delivery delivery) override {
+    loop_.StartTimer(delay_, [=, this, frame = std::string(frame)] {
+      transport_->Send(node, destination, frame, delivery);
+    });
+  }
+
+ private:
+  EventLoop& loop_;
+  const std::unique_ptr<ClientTransport> transport_;
+  const Duration& delay_;
+};
+
+TEST_F(LeaderHandoverTest, SlowClientMovesNoLeader) {
+  Duration delay = 0ms;
+  Machine& machine = test_.simulator().AddMachine();
+  Process& process = machine.Start();
+  test_.UseClient(&process.Adopt(
+      CreateAsyncClient(process.GetLoop(), std::make_unique<DelayingTransport>(process, delay),
+                        {test_.cluster().GetAddresses()}, {})));
+  const uint64_t term = GetTerm();
+  for (int index = 0; index < 100; ++index) {
+    delay = index % 20 == 19 ? 500ms : 0ms;
+    test_.Create(fmt::format("/a/{}", index));
+  }
+  test_.simulator().RunFor(5s);
+  EXPECT_EQ(GetTerm(), term);
+  machine.Kill();
+}
+
+// The parameter is the number of client hosts, all of which lose their requests to the leader.
+class UnreachableHostsTest : public LeaderHandoverTest,
+                             public testing::WithParamInterface<size_t> {};
+
+TEST_P(UnreachableHostsTest, OnlyManyHostsMoveTheLeader) {
+  std::deque<OpenLoopLoad> loads;
+  while (loads.size() < GetParam()) OfferCreates(loads.emplace_back(test_, 1), 100, 100ms);
+  const uint64_t term = GetTerm();
+  for (const OpenLoopLoad& load : loads) network_.BlockOneWay(load.address(), leader_address_);
+  const TimePoint start = test_.simulator().Now();
+  while (test_.simulator().Now() < start + 5s) {
+    for (OpenLoopLoad& load : loads) load.OfferRequests(create_, 500, 2ms);
+  }
+  for (OpenLoopLoad& load : loads) {
+    const OpenLoopLoad::Summary summary = load.Summarize(start);
+    EXPECT_EQ(summary.failed_count, 0);
+    EXPECT_LT(summary.max_ms, 1000);
+  }
+  EXPECT_EQ(GetTerm() > term, GetParam() >= 16);
+}
+
+INSTANTIATE_TEST_SUITE_P(, UnreachableHostsTest, testing::Values(1, 8, 64));
 
 TEST_F(LeaderHandoverTest, OverloadCausesNoForwarding) {
   for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
