@@ -17,15 +17,16 @@ Result<Segment> OpenSegment(FileSystem& file_system, BatchLocation location,
   return segment;
 }
 
+Result<FileIdentity> GetIdentityAfterWrite(File& file) {
+  RIDGEWAY_ASSIGN_OR_RETURN(identity, file.GetIdentity());
+  if (!file.IsMarkedByChangeTime()) return identity;
+  RIDGEWAY_ASSIGN_OR_RETURN(times, file.GetTimes());
+  return FileIdentity{identity.inode, times.birth_time_ns};
+}
+
 Status MarkSegmentAsOriginal(Segment& segment) {
-  if (segment.file->IsMarkedByChangeTime()) {
-    // The write that stores this identity in the segment also sets the mark.
-    RIDGEWAY_ASSIGN_OR_RETURN(times, segment.file->GetTimes());
-    segment.identity.birth_time_ns = times.birth_time_ns;
-    return {};
-  }
-  segment.file->MarkAsOriginal();
-  RIDGEWAY_ASSIGN_OR_RETURN(identity, segment.file->GetIdentity());
+  if (!segment.file->IsMarkedByChangeTime()) segment.file->MarkAsOriginal();
+  RIDGEWAY_ASSIGN_OR_RETURN(identity, GetIdentityAfterWrite(*segment.file));
   segment.identity = identity;
   return {};
 }

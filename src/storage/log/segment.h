@@ -25,6 +25,9 @@ struct Segment {
 Result<Segment> OpenSegment(FileSystem& file_system, BatchLocation location,
                             FileSystem::OpenMode mode = FileSystem::OpenMode::kExisting);
 
+// Ignores a mark by change time, which the next write to `file` sets again. Blocks.
+Result<FileIdentity> GetIdentityAfterWrite(File& file);
+
 // Required before a checkpoint records the identity of `segment`, which this updates. Blocks.
 Status MarkSegmentAsOriginal(Segment& segment);
 

@@ -28,8 +28,17 @@ Status SegmentVerifier::OpenReader() {
   if (segment.size_bytes < size_bytes_) {
     return MakeCorruptionError(segment.GetLocation(segment.size_bytes), "the file is truncated");
   }
+  RIDGEWAY_RETURN_IF_ERROR(CheckIdentity(segment));
   reader_ = std::make_unique<SegmentReader>(manifest_, segment);
   return {};
+}
+
+// With another identity, commits go to an unlinked file, or a recovery takes the log for a copy.
+Status SegmentVerifier::CheckIdentity(const Segment& segment) const {
+  if (written_file_.expired()) return {};
+  RIDGEWAY_ASSIGN_OR_RETURN(identity, GetIdentityAfterWrite(*segment.file));
+  if (identity == identity_) return {};
+  return MakeCorruptionError(segment.GetLocation(0), "the file was replaced or overwritten");
 }
 
 }  // namespace ridgeway::wal

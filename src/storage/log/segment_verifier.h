@@ -15,19 +15,24 @@ class SegmentVerifier {
         manifest_(manifest),
         location_(segment.GetLocation(0)),
         end_offset_(segment.end_offset),
-        size_bytes_(segment.size_bytes) {}
+        size_bytes_(segment.size_bytes),
+        identity_(segment.identity),
+        written_file_(segment.file) {}
 
   // See FileCheck::run_step.
   Result<bool> VerifyNextRange();
 
  private:
   Status OpenReader();
+  Status CheckIdentity(const Segment& segment) const;
 
   FileSystem& file_system_;
   Manifest manifest_;
   BatchLocation location_;  // Of the next read.
   uint64_t end_offset_;
   uint64_t size_bytes_;
+  FileIdentity identity_;
+  std::weak_ptr<File> written_file_;  // Expired unless the segment is the current one or a spare.
   std::unique_ptr<SegmentReader> reader_;
 };
 

@@ -64,6 +64,38 @@ TEST(LogRepairTest, DamagedSegmentStaysUntilEveryGroupHasLeftIt) {
   EXPECT_THAT(harness.log->GetDamageRegistry().GetDamagedNames(), IsEmpty());
 }
 
+TEST(LogRepairTest, RepairDoesNotRotateIntoAReplacedSpare) {
+  constexpr char kSpare[] = "log-0000000000000002";
+  LogHarness harness;
+  ASSERT_TRUE(harness.Restart().ok());
+  ASSERT_TRUE(harness.disk.Open(kSpare, FileSystem::OpenMode::kCreateOrTruncate).ok());
+  ASSERT_TRUE(harness.Restart().ok());
+  harness.CommitEntries(kGroup, 1, 1);
+  ASSERT_TRUE(harness.disk.Remove(kSpare).ok());
+  ASSERT_TRUE(harness.disk.Open(kSpare, FileSystem::OpenMode::kCreateOrTruncate).ok());
+  harness.disk.FlipBit(kFirstSegment, 50);
+  RunFileChecks(*harness.log);
+  harness.log->Compact(kGroup, 1, 1);
+  harness.simulator.RunFor(2s);
+  EXPECT_THAT(harness.log->GetDamageRegistry().GetDamagedNames(), IsEmpty());
+
+  ASSERT_TRUE(harness.Restart().ok());
+  EXPECT_TRUE(harness.recovered.has_same_files);
+}
+
+TEST(LogRepairTest, NewChangeTimesAreNoDamage) {
+  LogHarness harness;
+  harness.disk.GetConditions().marks_by_change_time = true;
+  for (LogIndex index = 1; index <= 81; index += 40) {
+    ASSERT_TRUE(harness.Restart().ok());
+    harness.CommitEntries(kGroup, index, index + 39);
+    harness.disk.UpdateChangeTimes();
+    RunFileChecks(*harness.log);
+    EXPECT_THAT(harness.log->GetDamageRegistry().GetDamagedNames(), IsEmpty());
+    EXPECT_EQ(harness.log->GetDamageRegistry().GetRepairCount(), 0);
+  }
+}
+
 TEST(LogRepairTest, ReadOfEntriesReportsItsDamage) {
   LogHarness harness;
   ASSERT_TRUE(harness.Restart().ok());
