@@ -2,12 +2,16 @@
 
 import os
 import re
+import shutil
+import signal
 import time
 
+import pytest
 import ridgeway
 
 from http_pages import fetch_page
 from local_cluster import wait_until
+from node_processes import run_nodes
 
 CHECKSUMMED_OFFSET = 17
 PATHS = [f"/file-{index}" for index in range(200)]
@@ -26,9 +30,25 @@ def flip_bit(path, offset):
         os.fsync(file.fileno())
 
 
+def replace_with_copy(path):
+    shutil.copy(path, path.with_name("copy")).rename(path)
+
+
+def overwrite_with_copy(path):
+    path.write_bytes(path.read_bytes())
+
+
 def read_metric(cluster, node_number, name):
     page = fetch_page(cluster, "/metrics", node_number)[1]
     return float(re.search(f"^ridgeway_{name} (.*)", page, re.MULTILINE)[1])
+
+
+def restart_with_frequent_passes(cluster):
+    cluster.stop()
+    for number in cluster.get_node_numbers():
+        with open(cluster.get_node_directory(number) / "node.toml", "a") as file:
+            file.write("scrub_interval_seconds = 1\n")
+    cluster.start()
 
 
 def write_until_snapshots_exist(cluster):
@@ -74,11 +94,7 @@ def test_check_repairs_the_snapshot_of_every_replica(create_cluster):
 
 def test_periodic_pass_repairs_the_logs_and_small_files_of_every_node(create_cluster):
     cluster = create_cluster()
-    cluster.stop()
-    for number in cluster.get_node_numbers():
-        with open(cluster.get_node_directory(number) / "node.toml", "a") as file:
-            file.write("scrub_interval_seconds = 1\n")
-    cluster.start()
+    restart_with_frequent_passes(cluster)
     with ridgeway.Client(cluster.config_path) as client:
         client.create_many(PATHS)
     for number in cluster.get_node_numbers():
@@ -92,6 +108,37 @@ def test_periodic_pass_repairs_the_logs_and_small_files_of_every_node(create_clu
     damage_time = time.monotonic()
     wait_until(lambda: all(map(is_repaired, cluster.get_node_numbers())), "a pass has ended")
     assert "check their disks: 1, 2, 3" in str(cluster.get_status()["warnings"])
+    assert_restart_loses_nothing(cluster)
+
+
+def test_graceful_stop_completes_the_repair_of_the_last_copy(create_cluster):
+    cluster = create_cluster()
+    restart_with_frequent_passes(cluster)
+    cluster.stop_nodes(3)
+    cluster.run("mkdir", "/acknowledged")
+    time.sleep(1)  # Empties the entry caches, so that the repair needs a snapshot.
+    cluster.stop_nodes(2)
+    for path in list_files(cluster, 1, "log-*"):
+        flip_bit(path, CHECKSUMMED_OFFSET)
+    wait_until(lambda: read_metric(cluster, 1, "damaged_files") > 0, "node 1 has found damage")
+
+    cluster.stop_nodes(1, signal_number=signal.SIGTERM)
+    with run_nodes(cluster, 1, 3):
+        cluster.run("lookup", "/acknowledged")
+
+
+@pytest.mark.parametrize("copy_file", [replace_with_copy, overwrite_with_copy])
+def test_check_repairs_segments_that_have_become_copies(create_cluster, copy_file):
+    cluster = create_cluster()
+    with ridgeway.Client(cluster.config_path) as client:
+        client.create_many(PATHS)
+    time.sleep(2)  # An idle log stays equal to its copy.
+    for number in cluster.get_node_numbers():
+        for path in list_files(cluster, number, "log-*"):
+            copy_file(path)
+
+    cluster.run("admin", "check")
+    cluster.run("mkdir", "/acknowledged")
     assert_restart_loses_nothing(cluster)
 
 

@@ -1,5 +1,6 @@
 #include "node/scrub/scrubber.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -17,6 +18,10 @@ constexpr Duration kMismatchRetryDelay = 60s;
 constexpr Duration kRecentRepairPeriod = 24h;
 constexpr size_t kMaxRequestCount = 1024;
 constexpr int kMaxListedFileCount = 8;
+
+// The systemd unit and `cluster stop` send SIGKILL after 30 s.
+constexpr Duration kStopTimeout = 25s;
+constexpr uint64_t kStopRequestId = UINT64_MAX;
 
 // Coprime, so that the nodes of a host, whose ids are close, read at different times.
 constexpr int64_t kPhaseCount = 256;
@@ -53,6 +58,30 @@ pb::ScrubReply Scrubber::HandleRequest(const pb::ScrubRequest& request) {
   if (!reply.is_complete()) reply.set_step_count(pass_->GetStepCount());
   reply.set_repaired_file_count(GetRepairCount() - known->initial_repair_count);
   return reply;
+}
+
+// A pass that has found one damaged file may not have reached the others yet.
+void Scrubber::WaitForRepairs(Task done) {
+  if (registry_.GetDamagedNames().empty() && !registry_.HasRepairWithin(GetPassAge())) {
+    return done();
+  }
+  spdlog::warn("event=stop_awaits_repair timeout_s={}", kStopTimeout / 1s);
+  PollFinalPass(runtime_.loop.Now() + kStopTimeout, std::move(done));
+}
+
+void Scrubber::PollFinalPass(TimePoint deadline, Task done) {
+  pb::ScrubRequest request;
+  request.set_id(kStopRequestId);
+  const pb::ScrubReply reply = HandleRequest(request);
+  if (reply.is_complete() && reply.damage().damaged_file_count() == 0) return done();
+  if (runtime_.loop.Now() >= deadline) {
+    spdlog::error("event=repair_abandoned damaged_files=[{}] is_pass_complete={}",
+                  fmt::join(reply.damage().damaged_files(), ", "), reply.is_complete());
+    return done();
+  }
+  stop_timer_.Start(kRepairInterval, [this, deadline, done = std::move(done)]() mutable {
+    PollFinalPass(deadline, std::move(done));
+  });
 }
 
 pb::DiskDamage Scrubber::DescribeDamage() const {

@@ -22,6 +22,10 @@ class Scrubber {
 
   pb::ScrubReply HandleRequest(const pb::ScrubRequest& request);
 
+  // For a stopping node, whose memory may be the last copy. Runs `done` at once unless there is
+  // recent damage; otherwise after a new pass and all repairs, or after a timeout.
+  void WaitForRepairs(Task done);
+
   pb::DiskDamage DescribeDamage() const;
   uint64_t GetRepairCount() const { return registry_.GetRepairCount(); }
 
@@ -43,6 +47,7 @@ class Scrubber {
   void ScheduleRepair(Duration delay);
   void AdvanceRepair();
   void OnStateCompared(GroupId group, StateComparer::Outcome outcome);
+  void PollFinalPass(TimePoint deadline, Task done);
 
   const NodeRuntime runtime_;
   const Duration interval_;
@@ -61,6 +66,7 @@ class Scrubber {
   // The groups whose states differ from their peers', with the time of their next comparison.
   std::map<GroupId, TimePoint> mismatched_groups_;
   Timer repair_timer_{runtime_.loop};
+  Timer stop_timer_{runtime_.loop};
 };
 
 }  // namespace ridgeway

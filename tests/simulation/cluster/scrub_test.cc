@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "shard/state/shard_state.h"
 #include "simulation/cluster/cluster_fixture.h"
 #include "storage/node_file_names.h"
@@ -236,6 +238,40 @@ TEST_P(ScrubTest, DamageIsReportedUntilTheDiskHasSpaceForTheRepair) {
   GetDisk(0).GetConditions() = {};
   ASSERT_TRUE(cluster_->WaitUntilSettled()) << GetStatus().DebugString();
   ExpectPowerLossOfAllNodesLosesNothing();
+}
+
+// At the stop, the periodic pass of each node has reached only some of its damaged files.
+TEST_P(ScrubTest, GracefulStopRepairsAllFilesOnceAnyDamageIsKnown) {
+  StartFilledCluster(kScrubInterval);
+  for (size_t index = 0; index < 3; ++index) {
+    FlipBits(index);
+    ASSERT_TRUE(simulator_.RunUntil([&] { return GetMetrics(index).repaired_file_count > 0; }, 5s));
+    cluster_->StopNode(index);
+    ASSERT_TRUE(simulator_.RunUntil([&] { return !cluster_->GetMachine(index).IsRunning(); }, 15s));
+  }
+  ExpectPowerLossOfAllNodesLosesNothing();
+}
+
+TEST_P(ScrubTest, GracefulStopAbandonsAnImpossibleRepair) {
+  StartFilledCluster();
+  GetDisk(0).GetConditions().capacity_bytes = GetDisk(0).GetUsedBytes() / 100;
+  FlipBits(0, "snapshot-1");
+  ASSERT_GT(ScrubNode(0, 1s).damage().damaged_file_count(), 0);
+  cluster_->StopNode(0);
+  simulator_.RunFor(20s);
+  EXPECT_TRUE(cluster_->GetMachine(0).IsRunning());
+  simulator_.RunFor(7s);
+  EXPECT_FALSE(cluster_->GetMachine(0).IsRunning());
+}
+
+TEST_P(ScrubTest, KnownIssueLeaderWhoseStateDiffersFromThePeersKeepsLeading) {
+  StartFilledCluster();
+  const size_t leader = GetLeaderIndex(kFirstShard);
+  const Replica& replica = *cluster_->FindMember(leader)->replicas().FindReplica(kFirstShard);
+  const_cast<ShardState&>(replica.state()).counters.set_merges(1 << 20);
+  FlipBits(leader, "snapshot-1");
+  ASSERT_THAT(ScrubNode(leader, 4s).damage().mismatched_groups(), Contains(kFirstShard));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(GetLeaderIndex(kFirstShard), leader), "GetLeaderIndex");
 }
 
 TEST_P(ScrubTest, StartRepairsAndReportsASnapshotBeforeTheFirstPass) {
