@@ -2,8 +2,6 @@
 
 [A review](review-of-disk-repair-fixes.md) found two ways to lose a confirmed write in spite of the repair of running nodes.
 
-**The fixes below are not in the product yet.** They and their tests are in [a patch](stop-during-a-repair-and-replaced-segments.patch), which has not had the full test suite or a review.
-
 ## A graceful stop discarded the last copy
 
 Without peers, a repair took 2.6 s, of which 2 s is the wait for a peer's digest. SIGTERM ended the node after 0.6 s.
