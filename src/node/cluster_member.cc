@@ -162,7 +162,9 @@ void ClusterMember::Stop(Task done) {
   is_stopping_ = true;
   reporter_.AnnounceStop();
   replicas_.host().HandOverLeadership(kHandoverTimeout, [this, done = std::move(done)]() mutable {
-    stop_timer_.Start(kStopDelay, std::move(done));
+    stop_timer_.Start(kStopDelay, [this, done = std::move(done)]() mutable {
+      scrubber_->WaitForRepairs(std::move(done));
+    });
   });
 }
 
