@@ -246,8 +246,13 @@ TEST_P(ScrubTest, GracefulStopRepairsAllFilesOnceAnyDamageIsKnown) {
   for (size_t index = 0; index < 3; ++index) {
     FlipBits(index);
     ASSERT_TRUE(simulator_.RunUntil([&] { return GetMetrics(index).repaired_file_count > 0; }, 5s));
+    const NodeId id = GetId(index);
     cluster_->StopNode(index);
     ASSERT_TRUE(simulator_.RunUntil([&] { return !cluster_->GetMachine(index).IsRunning(); }, 15s));
+    cluster_->StartNode(index);
+    ASSERT_NE(cluster_->FindMember(index), nullptr);
+    EXPECT_EQ(GetId(index), id);
+    EXPECT_FALSE(ScrubNode(index).damage().has_recent_repair());
   }
   ExpectPowerLossOfAllNodesLosesNothing();
 }
