@@ -27,7 +27,7 @@ void Election::Advance() {
   }
   if (state_.role != Role::kLeader && state_.environment.Now() >= GetDeadline()) HandleTimeout();
   // A single voter gets no reply, and a candidate's own vote counts only once it is durable.
-  if (state_.role == Role::kPreCandidate || state_.role == Role::kCandidate) CountVotes();
+  if (IsCampaigning()) CountVotes();
 }
 
 void Election::HandleTimeout() {
@@ -36,8 +36,8 @@ void Election::HandleTimeout() {
     UpdateLeaderTimeout();
     if (!is_timeout_short_) return ScheduleCampaign(GetLeaderTimeout() - elapsed);
   }
-  state_.BecomeFollower(state_.term);
   if (state_.CanCampaign()) return StartPreVote(/*is_transfer=*/false);
+  state_.BecomeFollower(state_.term);
   QueryMembership();
   ScheduleCampaign(state_.IsVoter() ? GenerateRetryDelay() : state_.options.election_timeout);
 }
@@ -94,6 +94,10 @@ bool Election::DecidePreVote(NodeId candidate, const Message& request) {
   // to bound the terms of forgotten votes.
   if (request.sequence - 1 > state_.term) state_.BecomeFollower(request.sequence - 1);
   if (state_.is_recovering) return false;
+  // The grant would leave together with the vote, and depose the leader that the vote elects.
+  if (state_.vote != kNoNode && state_.vote != candidate && !state_.IsHardStateDurable()) {
+    return false;
+  }
   if (!IsUpToDate(request.position)) {
     // The candidate cannot win, so this replica need not wait for its campaign slot.
     if (state_.role == Role::kFollower && state_.CanCampaign()) {
@@ -148,8 +152,8 @@ bool Election::DecideVote(NodeId candidate, const Message& request) {
 }
 
 void Election::HandleVoteReply(NodeId sender, const Message& reply) {
-  const bool is_campaigning = state_.role == Role::kPreCandidate || state_.role == Role::kCandidate;
-  if (!is_campaigning || reply.nonce != campaign_nonce_) return;
+  const bool is_vote = reply.type == MessageType::kVoteReply;
+  if (!IsCampaigning() || reply.nonce != (is_vote ? ballot_.nonce : campaign_nonce_)) return;
   if (reply.HasFlag(kRejected) && reply.term > state_.term) {
     state_.BecomeFollower(reply.term);
     ScheduleCampaign(GenerateRetryDelay());
@@ -159,7 +163,7 @@ void Election::HandleVoteReply(NodeId sender, const Message& reply) {
         state_.role == Role::kCandidate ? state_.GetSyncAllowance() : Duration();
     deadline_ = std::min(deadline_, state_.environment.Now() + allowance + GenerateRetryDelay());
   } else {
-    InsertNode(supporters_, sender);
+    InsertNode(is_vote ? ballot_.supporters : pre_vote_supporters_, sender);
     CountVotes();
   }
 }
@@ -173,6 +177,8 @@ void Election::HandleTimeoutNow() {
 }
 
 void Election::StartPreVote(bool is_transfer) {
+  if (!IsCampaigning()) ballot_ = {};
+  pre_vote_supporters_ = {state_.self};
   is_transfer_ = is_transfer;
   state_.leader = kNoNode;
   state_.role = Role::kPreCandidate;
@@ -195,11 +201,11 @@ void Election::StartVote() {
   ScheduleCampaign(state_.options.election_timeout * kBackoffFactors[failed_campaign_count_ - 1] +
                    state_.GetSyncAllowance() + GenerateRetryDelay());
   campaign_nonce_ = state_.environment.GenerateRandom();
+  ballot_ = {state_.term, campaign_nonce_, {state_.self}};
   RequestVotes(MessageType::kVote);
 }
 
 void Election::RequestVotes(MessageType type) {
-  supporters_ = {state_.self};
   std::string payload;
   AppendTermBoundaries(state_.ListTermBoundaries(state_.commit_index, kRecentTermBoundaryCount),
                        payload);
@@ -221,10 +227,17 @@ void Election::SendVoteMessage(NodeId peer, Message message) {
 }
 
 void Election::CountVotes() {
-  const auto is_supporter = [&](NodeId voter) { return ContainsNode(supporters_, voter); };
-  if (!HasQuorum(state_.GetMembership(), is_supporter)) return;
-  if (state_.role == Role::kPreCandidate) return StartVote();
+  const auto has_quorum = [&](const std::vector<NodeId>& supporters) {
+    return HasQuorum(state_.GetMembership(),
+                     [&](NodeId voter) { return ContainsNode(supporters, voter); });
+  };
+  if (ballot_.term != state_.term || !has_quorum(ballot_.supporters)) {
+    if (state_.role == Role::kPreCandidate && has_quorum(pre_vote_supporters_)) StartVote();
+    return;
+  }
   if (!state_.IsHardStateDurable()) return;
+  if (state_.role == Role::kPreCandidate) RIDGEWAY_COVER("raft.late_vote_counted");
+  ballot_ = {};
   state_.role = Role::kLeader;
   state_.leader = previous_leader_ = state_.self;
   failed_campaign_count_ = 0;

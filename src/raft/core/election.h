@@ -34,6 +34,16 @@ class Election {
   void HandleTimeoutNow();
 
  private:
+  // The votes for this replica in `term`.
+  struct Ballot {
+    uint64_t term = 0;
+    uint64_t nonce = 0;
+    std::vector<NodeId> supporters;
+  };
+
+  bool IsCampaigning() const {
+    return state_.role == Role::kPreCandidate || state_.role == Role::kCandidate;
+  }
   void HandleTimeout();
   void StartPreVote(bool is_transfer);
   void StartVote();
@@ -60,11 +70,14 @@ class Election {
   TimePoint last_gap_time_;
   bool is_timeout_short_ = false;
   NodeId previous_leader_ = kNoNode;
-  uint64_t campaign_nonce_ = 0;
+  uint64_t campaign_nonce_ = 0;  // Of the latest vote or pre-vote.
   uint64_t pre_vote_term_ = 0;
   bool is_transfer_ = false;
   int failed_campaign_count_ = 0;
-  std::vector<NodeId> supporters_;
+  std::vector<NodeId> pre_vote_supporters_;
+  // It stays open during the pre-votes for the next term. A voter with a slow disk answers those
+  // only after its vote, so no timeout needs to know how slow it is.
+  Ballot ballot_;
 };
 
 }  // namespace ridgeway::raft

@@ -35,8 +35,10 @@ void PositionRounds::StartRound(ReadTicket ticket, bool is_retry) {
   if (!CanServeReads()) return;
   requested_ticket_ = ticket;
   for (auto& [voter, report] : reports_) report.has_requested_entries &= !is_retry;
+  // A new leader confirms no read until its first entry is committed, but it does answer these.
+  const bool asks_leader = state_.GetCommittedPosition().term < state_.term;
   for (const NodeId voter : state_.GetVoters()) {
-    if (voter == state_.self || voter == state_.leader) continue;
+    if (voter == state_.self || (voter == state_.leader && !asks_leader)) continue;
     state_.SendReadMessage(voter, MakeRequest(), is_retry);
   }
 }

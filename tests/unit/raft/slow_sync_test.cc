@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/raft/host_fixture.h"
 
 namespace ridgeway::raft {
@@ -52,18 +50,16 @@ TEST_F(SlowSyncTest, FailoverTakesOneTerm) {
   EXPECT_EQ(cluster.GetStatus(cluster.FindLeader(kGroup), kGroup).term, term + 1);
 }
 
-TEST_F(SlowSyncTest, FastCandidateWaitsForASlowVoter) {
+TEST_F(SlowSyncTest, FastCandidateWinsItsFirstTermWithASlowVoter) {
   KillLeaderWithOneSlowVoter(1200ms);
-  // Each of the seven campaigns waits up to 4.8 s for two writes and two syncs.
-  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 60s));
+  const uint64_t term = cluster.GetStatus(3, kGroup).term;
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 1, 15s));
+  EXPECT_EQ(cluster.GetStatus(3, kGroup).term, term + 1);
 }
 
-TEST_F(SlowSyncTest, KnownIssueVoteOutlastsTheLongestCampaign) {
+TEST_F(SlowSyncTest, VoteMayOutlastTheLongestCampaign) {
   KillLeaderWithOneSlowVoter(5s);
-  const bool has_committed = cluster.CommitCommands(kGroup, 1, 300s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_committed), "has_committed");
-  GetDisk(2).GetConditions() = {};
-  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 30s));
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 300s));
 }
 
 TEST_F(SlowSyncTest, FailedTransferHoldsCommandsForAtMostThreeSeconds) {
