@@ -135,6 +135,10 @@ class Host {
   // still leads a group in which no other voter can.
   virtual void SetAvoidsLeadership(bool avoids) = 0;
 
+  // For `duration`, each small message to `peer` travels as several datagrams. On a link that loses
+  // many packets, TCP stalls for seconds.
+  virtual void MarkLinkLossy(NodeId peer, Duration duration) = 0;
+
   // For a graceful stop: hands over every leadership and never campaigns again. Runs `done`, never
   // inside this call, once this node leads no group that has another voter, or after `timeout`.
   virtual void HandOverLeadership(Duration timeout, Task done) = 0;

@@ -11,6 +11,9 @@ constexpr size_t kFullPacketBytes = 64 << 10;
 // Leaves room for the header of the transport.
 constexpr size_t kMaxDatagramPacketBytes = kMaxPeerDatagramBytes - 32;
 
+// With 30% loss, 3% of the packets then lose all their copies.
+constexpr int kLossyLinkCopyCount = 3;
+
 }  // namespace
 
 void Outbox::Add(NodeId peer, const Message& message) {
@@ -19,8 +22,8 @@ void Outbox::Add(NodeId peer, const Message& message) {
   if (message.type == MessageType::kPreVote)
     SendAlone({peer, PeerPriority::kDatagramOnly}, message);
   const size_t message_bytes = GetMaxEncodedBytes(message);
-  const bool is_datagram =
-      message.HasFlag(kDatagram) && kHeaderReserveBytes + message_bytes <= kMaxDatagramPacketBytes;
+  const bool is_datagram = (message.HasFlag(kDatagram) || lossy_link_expiries_.contains(peer)) &&
+                           kHeaderReserveBytes + message_bytes <= kMaxDatagramPacketBytes;
   const Destination destination(peer,
                                 is_datagram ? PeerPriority::kDatagram : PeerPriority::kUrgent);
   std::string& packet = GetPacket(destination);
@@ -49,6 +52,10 @@ void Outbox::ValidateAcknowledgement(NodeId peer, uint64_t boot_nonce) {
   if (found != acknowledgements_.end() && found->second.boot_nonce != boot_nonce) {
     acknowledgements_.erase(found);
   }
+}
+
+void Outbox::ExpireLossyLinks(TimePoint now) {
+  absl::erase_if(lossy_link_expiries_, [now](const auto& link) { return link.second <= now; });
 }
 
 Message Outbox::CreateSupersededBootsMessage() const {
@@ -84,7 +91,13 @@ void Outbox::SendPacket(Destination destination, std::string& packet) {
       acknowledgements_[peer].hash == hash) {
     const size_t offset = kHeaderReserveBytes - header_.size();
     header_.copy(packet.data() + offset, header_.size());
-    transport_.Send(peer, priority, std::string_view(packet).substr(offset));
+    const std::string_view bytes = std::string_view(packet).substr(offset);
+    transport_.Send(peer, priority, bytes);
+    if (priority == PeerPriority::kDatagram && lossy_link_expiries_.contains(peer)) {
+      for (int count = 1; count < kLossyLinkCopyCount; ++count) {
+        transport_.Send(peer, PeerPriority::kDatagramOnly, bytes);
+      }
+    }
   } else {
     AppendMessage(CreateSupersededBootsMessage(), header_);
     packet.replace(0, kHeaderReserveBytes, header_);

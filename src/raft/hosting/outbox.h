@@ -40,6 +40,10 @@ class Outbox {
   // Drops the acknowledgement of `peer`, unless it is from the boot `boot_nonce`.
   void ValidateAcknowledgement(NodeId peer, uint64_t boot_nonce);
 
+  // See Host::MarkLinkLossy.
+  void MarkLinkLossy(NodeId peer, TimePoint expiry) { lossy_link_expiries_[peer] = expiry; }
+  void ExpireLossyLinks(TimePoint now);
+
   Message CreateSupersededBootsMessage() const;
 
  private:
@@ -59,6 +63,7 @@ class Outbox {
   absl::flat_hash_map<Destination, std::string> packets_;
   std::vector<Destination> pending_destinations_;
   absl::flat_hash_map<NodeId, Acknowledgement> acknowledgements_;
+  absl::flat_hash_map<NodeId, TimePoint> lossy_link_expiries_;
   std::string header_;
 };
 
