@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "base/check.h"
 #include "base/errors.h"
 #include "cli/environment.h"
 #include "cli/json_string.h"
@@ -135,6 +136,29 @@ Result<ScrubReport> ScrubNodes(Session& session) {
   ScrubPoller poller(*context, session.GetTimeout(kProgressTimeout));
   for (const pb::NodeStatus& node : status.nodes()) poller.AddNode(node, config);
   return poller.WaitForReport();
+}
+
+Status RequestStateComparisons(Session& session, const pb::StatusReply& status,
+                               const std::map<NodeId, std::vector<ShardId>>& shards_by_node) {
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  RIDGEWAY_ASSIGN_OR_RETURN(context, ClientContext::Create());
+  for (const pb::NodeStatus& node : status.nodes()) {
+    const auto shards = shards_by_node.find(node.id());
+    if (shards == shards_by_node.end()) continue;
+    RIDGEWAY_ASSIGN_OR_RETURN(client, ConnectToNode(*context, node, config));
+    pb::ControlRequest request;
+    request.mutable_scrub()->mutable_compared_groups()->Add(shards->second.begin(),
+                                                            shards->second.end());
+    Status result;
+    SendControlRequest(*client, request, kPollTimeout,
+                       [&result, &running_context = *context](const auto& reply) {
+                         result = reply.status();
+                         running_context.Stop();
+                       });
+    context->Run();
+    RIDGEWAY_RETURN_IF_ERROR(result);
+  }
+  return {};
 }
 
 }  // namespace ridgeway

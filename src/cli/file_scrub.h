@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -29,5 +30,10 @@ struct ScrubReport {
 
 // Makes all nodes read their files back, and waits for a limited time for the repairs.
 Result<ScrubReport> ScrubNodes(Session& session);
+
+// Makes each node compare its replicas of the given shards with their peers. One that differs then
+// serves nothing.
+Status RequestStateComparisons(Session& session, const pb::StatusReply& status,
+                               const std::map<NodeId, std::vector<ShardId>>& shards_by_node);
 
 }  // namespace ridgeway

@@ -14,12 +14,16 @@ std::vector<std::string> DescribeDiskDamage(NodeId node, const pb::DiskDamage& d
     messages.push_back(
         fmt::format("node {} has damaged files; keep it running until it has repaired them: {}{}",
                     node, fmt::join(damage.damaged_files(), ", "), is_partial ? " and more" : ""));
+    if (!damage.repair_error().empty()) {
+      messages.back() += fmt::format(" (the last attempt failed with {})", damage.repair_error());
+    }
   }
   if (!damage.mismatched_groups().empty()) {
-    messages.push_back(fmt::format(
-        "node {} has replicas whose states differ from their peers'; drain it if no other node of "
-        "these shards is named (0 is the controller): {}",
-        node, fmt::join(damage.mismatched_groups(), ", ")));
+    messages.push_back(
+        fmt::format("node {} has replicas whose states differ from their peers', and which serve "
+                    "nothing; drain "
+                    "it if no other node of these shards is named (0 is the controller): {}",
+                    node, fmt::join(damage.mismatched_groups(), ", ")));
   }
   return messages;
 }

@@ -34,6 +34,8 @@ struct GroupStatus {
   uint64_t replay_excess_bytes = 0;
   bool is_suspended = false;           // It applies no entries, for lack of memory.
   bool is_behind_in_apply = false;     // See Options::max_candidate_backlog_bytes.
+  bool is_state_mismatched = false;    // See Conditions.
+  bool declines_leadership = false;    // It has declined transfers for most of the last 10 s.
   std::vector<NodeId> lagging_voters;  // On the leader: those that have not caught up with its log.
 
   // The replica's files are a copy, and its peers have not shown that it has forgotten nothing.

@@ -23,6 +23,17 @@ class DamageRegistry {
   void RecordDamage(const std::string& name, const Status& cause);
   void RecordRepair(const std::string& name);
 
+  // A write that a repair may need has failed; ignored while no file is damaged. After no_space,
+  // the log frees `required_bytes` of its reserve if it can, and then runs `on_space_freed`.
+  void RecordRepairFailure(
+      const Status& error, uint64_t required_bytes = 0, Task on_space_freed = [] {});
+
+  using SpaceProvider = absl::AnyInvocable<void(uint64_t required_bytes, Task on_space_freed)>;
+  void SetSpaceProvider(SpaceProvider provider) { space_provider_ = std::move(provider); }
+
+  // The last failure while the present files were damaged.
+  const Status& GetRepairError() const { return repair_error_; }
+
   const std::set<std::string>& GetDamagedNames() const { return damaged_names_; }
   uint64_t GetRepairCount() const { return repair_count_; }
   bool HasRepairWithin(Duration period) const;
@@ -30,7 +41,9 @@ class DamageRegistry {
  private:
   const EventLoop& loop_;
   Task on_damage_ = [] {};
+  SpaceProvider space_provider_;
   std::set<std::string> damaged_names_;
+  Status repair_error_;
   uint64_t repair_count_ = 0;
   std::optional<TimePoint> last_repair_time_;
 };

@@ -177,6 +177,14 @@ Result<CheckOutput> CheckCluster(Session& session, bool skips_locations, ScrubRe
     result.report.problems.push_back(
         fmt::format("the controller's replica on node {} has diverged from the leader's", node));
   }
+  if (!result.report.outvoted_replicas.empty()) {
+    const Status requested =
+        RequestStateComparisons(session, status, result.report.outvoted_replicas);
+    if (!requested.ok()) {
+      result.report.problems.push_back("a replica that differs may still serve: " +
+                                       requested.ToString());
+    }
+  }
   // A damaged tree cannot be walked.
   if (!skips_locations && result.report.problems.empty()) {
     RIDGEWAY_RETURN_IF_ERROR(AddLocationFindings(session, result));

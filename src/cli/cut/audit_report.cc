@@ -22,7 +22,7 @@ std::string DescribeDivergence(ShardId shard, const NodesByDigest& nodes_by_dige
 
 // Returns the audit that most replicas agree with.
 const pb::ShardAudit& CompareReplicas(const std::vector<ReplicaAudit>& replicas,
-                                      std::vector<std::string>& problems) {
+                                      AuditReport& report) {
   NodesByDigest nodes_by_digest;
   std::map<std::string, std::vector<NodeId>> nodes_by_problem;
   for (const auto& [node, audit] : replicas) {
@@ -30,15 +30,20 @@ const pb::ShardAudit& CompareReplicas(const std::vector<ReplicaAudit>& replicas,
     for (const std::string& problem : audit.problems()) nodes_by_problem[problem].push_back(node);
   }
   if (nodes_by_digest.size() > 1) {
-    problems.push_back(DescribeDivergence(replicas[0].audit.shard(), nodes_by_digest));
+    report.problems.push_back(DescribeDivergence(replicas[0].audit.shard(), nodes_by_digest));
   }
   for (const auto& [problem, nodes] : nodes_by_problem) {
-    problems.push_back(fmt::format("{} (on nodes {})", problem, nodes));
+    report.problems.push_back(fmt::format("{} (on nodes {})", problem, nodes));
   }
   const auto count_votes = [&](const ReplicaAudit& replica) {
     return nodes_by_digest.at(replica.audit.digest()).size();
   };
-  return std::ranges::max_element(replicas, {}, count_votes)->audit;
+  const ReplicaAudit& majority = *std::ranges::max_element(replicas, {}, count_votes);
+  for (const ReplicaAudit& replica : replicas) {
+    if (count_votes(replica) == count_votes(majority)) continue;
+    report.outvoted_replicas[replica.node].push_back(replica.audit.shard());
+  }
+  return majority.audit;
 }
 
 std::set<IntentKey> FindOrphanedIntents(const std::vector<pb::ShardAudit>& shards) {
@@ -64,7 +69,7 @@ AuditReport EvaluateAudits(const std::vector<std::vector<ReplicaAudit>>& shards)
   AuditReport report;
   std::vector<pb::ShardAudit> majority_audits;
   for (const std::vector<ReplicaAudit>& replicas : shards) {
-    const pb::ShardAudit& audit = CompareReplicas(replicas, report.problems);
+    const pb::ShardAudit& audit = CompareReplicas(replicas, report);
     report.entry_count += audit.entry_count();
     report.partition_count += audit.space().partitions_size();
     report.replica_count += replicas.size();

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -31,6 +32,7 @@ struct AuditReport {
   uint64_t partition_count = 0;
   uint64_t replica_count = 0;
   std::vector<std::string> problems;
+  std::map<NodeId, std::vector<ShardId>> outvoted_replicas;  // Two others agree on another digest.
   // Their coordinator has no record. That is normal for a moment after an abort.
   std::set<IntentKey> orphaned_intents;
 };

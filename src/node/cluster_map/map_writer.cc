@@ -48,8 +48,8 @@ void MapWriter::ExpediteWrite() {
   if (timer_.IsRunning()) timer_.Start(Duration(0), [this] { Write(); });
 }
 
-void MapWriter::RewriteFiles(const std::string& damaged_name, Task done) {
-  rewrite_callbacks_[damaged_name] = std::move(done);
+void MapWriter::RewriteFiles(const std::string& damaged_name, AttemptCallback on_attempt) {
+  rewrite_callbacks_[damaged_name] = std::move(on_attempt);
   ScheduleWrite();
 }
 
@@ -89,6 +89,7 @@ void MapWriter::Write() {
         is_writing_ = false;
         has_failed_ = !status->ok();
         last_write_time_ = runtime_.loop.Now();
+        for (auto& [name, on_attempt] : callbacks) on_attempt(*status);
         if (has_failed_) {
           spdlog::warn("event=map_write_failed error=[{}]", status->ToString());
           needs_snapshot_ = true;
@@ -97,7 +98,6 @@ void MapWriter::Write() {
           last_written_version_ = version;
           has_stored_map_ = true;
           is_identity_unsaved_ = false;
-          for (auto& [name, done] : callbacks) done();
         }
         ScheduleWrite();
       }));

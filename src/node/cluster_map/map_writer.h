@@ -31,9 +31,10 @@ class MapWriter {
   void OnMapLoaded() { has_stored_map_ = true; }
   bool HasStoredMap() const { return has_stored_map_; }
 
-  // Writes the identity and the map from memory, once there is a map and until that succeeds, and
-  // then runs `done`. Replaces the pending callback for `damaged_name`.
-  void RewriteFiles(const std::string& damaged_name, Task done);
+  // Writes the identity and the map from memory, once there is a map and until that succeeds. Runs
+  // `on_attempt` after each attempt. Replaces the pending callback for `damaged_name`.
+  using AttemptCallback = absl::AnyInvocable<void(const Status&)>;
+  void RewriteFiles(const std::string& damaged_name, AttemptCallback on_attempt);
 
  private:
   bool HasUnsavedChanges() const { return needs_snapshot_ || !unsaved_deltas_.empty(); }
@@ -46,7 +47,8 @@ class MapWriter {
   pb::NodeIdentity identity_;  // Without the first node's permission to start the cluster.
   bool is_identity_unsaved_;
   bool has_stored_map_ = false;
-  std::map<std::string, Task> rewrite_callbacks_;  // No write has started since their requests.
+  // No write has started since their requests.
+  std::map<std::string, AttemptCallback> rewrite_callbacks_;
   std::vector<pb::MapDelta> unsaved_deltas_;
   uint64_t last_written_version_ = 0;
   bool needs_snapshot_ = false;

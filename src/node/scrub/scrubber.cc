@@ -38,11 +38,16 @@ Scrubber::Scrubber(const NodeRuntime& runtime, Duration interval, PeerMessenger&
       registry_(host.GetFileRepairer().GetDamageRegistry()),
       comparer_(runtime.loop, messenger, host, std::bind_front(&Scrubber::OnStateCompared, this)) {
   registry_.SetListener([this] { ScheduleRepair(0ns); });
+  ScheduleRepair(0ns);  // A mismatch outlasts a restart.
   const int64_t phase = messenger.local_node() * kPhaseStride % kPhaseCount + 1;
   SchedulePeriodicPass(interval / kPhaseCount * phase);
 }
 
 pb::ScrubReply Scrubber::HandleRequest(const pb::ScrubRequest& request) {
+  if (!request.compared_groups().empty()) {
+    for (const GroupId group : request.compared_groups()) comparer_.StartComparison(group);
+    return {};
+  }
   auto known = std::ranges::find(requests_, request.id(), &Request::id);
   if (known == requests_.end()) {
     // A periodic pass is replaced. A requested one goes on, so that no request starves.
@@ -92,7 +97,12 @@ pb::DiskDamage Scrubber::DescribeDamage() const {
   }
   damage.set_damaged_file_count(registry_.GetDamagedNames().size());
   damage.set_has_recent_repair(registry_.HasRepairWithin(kRecentRepairPeriod));
-  for (const auto& [group, retry_time] : mismatched_groups_) damage.add_mismatched_groups(group);
+  if (!registry_.GetRepairError().ok()) {
+    damage.set_repair_error(registry_.GetRepairError().ToString());
+  }
+  for (const GroupId group : host_.GetFileRepairer().ListMismatchedGroups()) {
+    damage.add_mismatched_groups(group);
+  }
   return damage;
 }
 
@@ -100,7 +110,9 @@ std::vector<FileCheck> Scrubber::CreateFileChecks() {
   std::vector<FileCheck> checks = host_.GetFileRepairer().CreateFileChecks();
   const auto repair_file = [this](const std::string& name, const Status& error) {
     registry_.RecordDamage(name, error);
-    map_writer_.RewriteFiles(name, [this, name] { registry_.RecordRepair(name); });
+    map_writer_.RewriteFiles(name, [this, name](const Status& status) {
+      status.ok() ? registry_.RecordRepair(name) : registry_.RecordRepairFailure(status);
+    });
   };
   AddAtomicFileChecks(runtime_.file_system, kIdentityFileName, repair_file, checks);
   if (map_writer_.HasStoredMap()) {
@@ -137,33 +149,38 @@ void Scrubber::ScheduleRepair(Duration delay) {
   repair_timer_.Start(delay, [this] { AdvanceRepair(); });
 }
 
-// A mismatch is reported until a comparison refutes it, or the replica leaves the node.
+// A mismatch lasts until a comparison refutes it, or the replica leaves the node.
 void Scrubber::AdvanceRepair() {
-  std::erase_if(mismatched_groups_,
-                [this](const auto& item) { return host_.FindGroup(item.first) == nullptr; });
+  const std::vector<GroupId> mismatched_groups = host_.GetFileRepairer().ListMismatchedGroups();
+  std::erase_if(next_comparison_times_, [&](const auto& item) {
+    return !std::ranges::binary_search(mismatched_groups, item.first);
+  });
   std::vector<GroupId> groups = host_.GetFileRepairer().AdvanceRepair();
-  for (const auto& [group, retry_time] : mismatched_groups_) {
+  for (const GroupId group : mismatched_groups) {
     std::erase(groups, group);
-    if (retry_time <= runtime_.loop.Now()) groups.push_back(group);
+    if (next_comparison_times_[group] <= runtime_.loop.Now()) groups.push_back(group);
   }
   for (const GroupId group : groups) comparer_.StartComparison(group);
-  if (!registry_.GetDamagedNames().empty() || !mismatched_groups_.empty()) {
+  if (!registry_.GetDamagedNames().empty() || !mismatched_groups.empty()) {
     ScheduleRepair(kRepairInterval);
   }
 }
 
 // Without an answer from a peer, the memory may be the last copy, so it is written.
 void Scrubber::OnStateCompared(GroupId group, StateComparer::Outcome outcome) {
-  const bool is_confirmed = outcome == StateComparer::Outcome::kEqual;
-  if (is_confirmed) mismatched_groups_.erase(group);
-  if (outcome != StateComparer::Outcome::kDifferent && !mismatched_groups_.contains(group)) {
-    spdlog::info("event=state_compared group={} confirmed_by_peer={}", group, is_confirmed);
-    return host_.GetFileRepairer().ApproveSnapshot(group);
+  raft::FileRepairer& repairer = host_.GetFileRepairer();
+  if (outcome == StateComparer::Outcome::kDifferent) {
+    RIDGEWAY_COVER("node.state_mismatch");
+    spdlog::error("event=state_mismatch group={} action=[serving nothing from this state]", group);
+    repairer.SetStateMismatched(group, true);
+    next_comparison_times_[group] = runtime_.loop.Now() + kMismatchRetryDelay;
+    return ScheduleRepair(kRepairInterval);
   }
-  RIDGEWAY_COVER("node.state_mismatch");
-  spdlog::error("event=state_mismatch group={} action=[repairing no file from this state]", group);
-  mismatched_groups_[group] = runtime_.loop.Now() + kMismatchRetryDelay;
-  ScheduleRepair(kRepairInterval);
+  const bool is_confirmed = outcome == StateComparer::Outcome::kEqual;
+  if (!is_confirmed && next_comparison_times_.contains(group)) return;
+  spdlog::info("event=state_compared group={} confirmed_by_peer={}", group, is_confirmed);
+  if (is_confirmed) repairer.SetStateMismatched(group, false);
+  if (!registry_.GetDamagedNames().empty()) repairer.ApproveSnapshot(group);
 }
 
 }  // namespace ridgeway

@@ -63,8 +63,7 @@ class Scrubber {
   std::deque<Request> requests_;  // The latest ones, oldest first.
   Timer pass_timer_{runtime_.loop};
 
-  // The groups whose states differ from their peers', with the time of their next comparison.
-  std::map<GroupId, TimePoint> mismatched_groups_;
+  std::map<GroupId, TimePoint> next_comparison_times_;  // Of mismatched groups.
   Timer repair_timer_{runtime_.loop};
   Timer stop_timer_{runtime_.loop};
 };

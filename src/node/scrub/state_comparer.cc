@@ -16,6 +16,8 @@ constexpr Duration kMinDigestTimeout = 2s;
 }  // namespace
 
 void StateComparer::StartComparison(GroupId group) {
+  const auto running = comparisons_.find(group);
+  if (running != comparisons_.end() && running->second.is_reported) FinishComparison(group);
   if (comparisons_.try_emplace(group, loop_).second) StartAttempt(group);
 }
 
@@ -36,7 +38,7 @@ void StateComparer::StartAttempt(GroupId group) {
   lead = attempt.max_peer_index > attempt.index
              ? 2 * (lead + attempt.max_peer_index - attempt.index)
              : 0;
-  attempt = {.index = status->commit_index + lead};
+  attempt = {.index = status->commit_index + lead, .peer_count = peers.size()};
   comparison.timer.Start(kPinTimeout, [this, group] { StartAttempt(group); });
   pb::NodeMessage message;
   message.mutable_digest_query()->set_group(group);
@@ -53,6 +55,7 @@ void StateComparer::StartAttempt(GroupId group) {
 
 void StateComparer::HandleQuery(NodeId sender, const pb::DigestQuery& query) {
   const raft::Group* group = host_.FindGroup(query.group());
+  if (query.is_mismatch_notice()) return StartComparison(query.group());
   const std::pair<GroupId, NodeId> key(query.group(), sender);
   if (group == nullptr || served_queries_.contains(key)) return;
   pb::NodeMessage message;
@@ -92,7 +95,11 @@ void StateComparer::HandleAnswer(NodeId sender, const pb::DigestAnswer& answer) 
 void StateComparer::AdvanceAttempt(GroupId group) {
   Comparison& comparison = comparisons_.at(group);
   Attempt& attempt = comparison.attempt;
-  if (EvaluateDigests(attempt) == Outcome::kEqual) return FinishComparison(group);
+  if (EvaluateDigests(attempt) == Outcome::kEqual) {
+    if (attempt.digests.size() > attempt.peer_count) return FinishComparison(group);
+    if (!std::exchange(comparison.is_reported, true)) on_compared_(group, Outcome::kEqual);
+    return;
+  }
   if (attempt.state == nullptr || attempt.terms.size() < 2) return;
   comparison.timer.Cancel();
   const auto store_digest = [this, group, &comparison, start_time = loop_.Now()](uint64_t digest) {
@@ -119,7 +126,21 @@ StateComparer::Outcome StateComparer::EvaluateDigests(const Attempt& attempt) co
 
 void StateComparer::FinishComparison(GroupId group) {
   const auto comparison = comparisons_.extract(group);
-  on_compared_(group, EvaluateDigests(comparison.mapped().attempt));
+  const Outcome outcome = EvaluateDigests(comparison.mapped().attempt);
+  if (outcome == Outcome::kEqual) NotifyMismatchedPeers(group, comparison.mapped().attempt);
+  if (!comparison.mapped().is_reported) on_compared_(group, outcome);
+}
+
+void StateComparer::NotifyMismatchedPeers(GroupId group, const Attempt& attempt) {
+  const NodeId self = messenger_.local_node();
+  pb::NodeMessage notice;
+  notice.mutable_digest_query()->set_group(group);
+  notice.mutable_digest_query()->set_is_mismatch_notice(true);
+  for (const auto& [node, digest] : attempt.digests) {
+    if (attempt.terms.at(node) == attempt.terms.at(self) && digest != attempt.digests.at(self)) {
+      messenger_.SendNodeMessage(node, notice);
+    }
+  }
 }
 
 void StateComparer::ComputeDigest(std::unique_ptr<raft::SnapshotSource> state,

@@ -16,7 +16,8 @@ namespace ridgeway {
 // fault that has damaged a file may have damaged the memory too.
 //
 // It logs nothing and needs no leader: the requester names an index that it expects all replicas to
-// reach soon, and tries another one if they have passed it or do not reach it.
+// reach soon, and tries another one if they have passed it or do not reach it. A peer that differs
+// from two equal replicas is told to make a comparison of its own.
 class StateComparer {
  public:
   enum class Outcome : uint8_t {
@@ -38,6 +39,7 @@ class StateComparer {
  private:
   struct Attempt {
     LogIndex index = 0;
+    size_t peer_count = 0;
     LogIndex max_peer_index = 0;                  // Of the peers that had passed `index`.
     std::unique_ptr<raft::SnapshotSource> state;  // Until its digest is computed.
     std::map<NodeId, uint64_t> terms;             // Of each replica that has pinned its state.
@@ -48,6 +50,7 @@ class StateComparer {
     explicit Comparison(EventLoop& loop) : timer(loop) {}
 
     int attempt_count = 0;
+    bool is_reported = false;       // It only waits for the digests of the other peers.
     LogIndex lead_entry_count = 0;  // By which the index exceeds the commit index.
     Attempt attempt;
     Timer timer;
@@ -58,6 +61,7 @@ class StateComparer {
   void AdvanceAttempt(GroupId group);
   Outcome EvaluateDigests(const Attempt& attempt) const;
   void FinishComparison(GroupId group);
+  void NotifyMismatchedPeers(GroupId group, const Attempt& attempt);
   void ComputeDigest(std::unique_ptr<raft::SnapshotSource> state,
                      absl::AnyInvocable<void(uint64_t)> done);
 

@@ -45,6 +45,7 @@ void Consensus::Reform(uint64_t incarnation, std::string_view first_command,
   recovery_.reset();
   state_.is_recovering = false;
   state_.metadata.divergence = Divergence::kNone;
+  state_.metadata.is_state_mismatched = state_.conditions.is_state_mismatched = false;
   state_.conflicts.clear();
   SetTrustedEpoch(state_.environment.GetDiskEpoch());
   election_.ScheduleCampaign({});
@@ -250,6 +251,18 @@ void Consensus::StepDown() {
 void Consensus::RestartRecovery() {
   StepDown();
   recovery_.emplace(state_);
+}
+
+void Consensus::SetStateMismatched(bool is_mismatched, bool may_store) {
+  // The state machine starts to lead only at the start of a term.
+  if (std::exchange(state_.conditions.is_state_mismatched, is_mismatched) && !is_mismatched &&
+      leader_) {
+    StepDown();
+  }
+  const bool is_stored = is_mismatched && may_store;
+  if (std::exchange(state_.metadata.is_state_mismatched, is_stored) != is_stored) {
+    state_.SaveMetadata();
+  }
 }
 
 void Consensus::SetTrustedEpoch(uint64_t epoch) {

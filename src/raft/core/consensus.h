@@ -80,6 +80,9 @@ class Consensus {
   void RestartRecovery();
   bool IsBlockedAsCopy() const { return recovery_ && recovery_->IsBlockedAsCopy(); }
 
+  // See Conditions::is_state_mismatched. Unless `may_store`, a restart clears it.
+  void SetStateMismatched(bool is_mismatched, bool may_store);
+
   // See GroupMetadata::trusted_epoch.
   void SetTrustedEpoch(uint64_t epoch);
 

@@ -25,7 +25,10 @@ std::string EncodeGroupMetadata(const GroupMetadata& metadata) {
   AppendVarint(metadata.abstention_term, bytes);
   AppendFixed(metadata.trusted_epoch, bytes);
   AppendFixed(metadata.creator, bytes);
-  if (metadata.divergence != Divergence::kNone) AppendFixed(metadata.divergence, bytes);
+  if (metadata.divergence != Divergence::kNone || metadata.is_state_mismatched) {
+    AppendFixed(metadata.divergence, bytes);
+  }
+  if (metadata.is_state_mismatched) AppendVarint(1, bytes);
   return bytes;
 }
 
@@ -40,6 +43,7 @@ std::optional<GroupMetadata> DecodeGroupMetadata(std::string_view bytes) {
                          .trusted_epoch = reader.ReadFixed<uint64_t>(),
                          .creator = reader.ReadFixed<NodeId>()};
   if (!reader.empty()) metadata.divergence = reader.ReadFixed<Divergence>();
+  if (!reader.empty()) metadata.is_state_mismatched = reader.ReadBoundedVarint(1) == 1;
   if (!reader.ok() || !reader.empty() || metadata.divergence > Divergence::kDiverged) {
     return std::nullopt;
   }

@@ -51,6 +51,9 @@ struct GroupMetadata {
   NodeId creator = kNoNode;
 
   Divergence divergence = Divergence::kNone;
+
+  // See Conditions::is_state_mismatched. Not stored below feature version 6.
+  bool is_state_mismatched = false;
 };
 
 std::string EncodeGroupMetadata(const GroupMetadata& metadata);

@@ -26,6 +26,9 @@ struct Conditions {
   LogIndex applied_index = 0;
   bool can_lead = true;  // The state machine is loaded, and the node is not stopping.
   bool needs_snapshot = false;
+  // The digest of the state has differed from a peer's. The log is intact, so the replica votes and
+  // acknowledges. It serves nothing, sends no snapshot, and leads only to pass its log on.
+  bool is_state_mismatched = false;
   bool is_disk_stalled = false;
   bool is_disk_slow = false;
   bool is_disk_full = false;  // Its last space is for the entries that cannot commit without it.

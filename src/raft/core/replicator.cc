@@ -50,7 +50,8 @@ void Replicator::Replicate(Progress& follower) {
   const bool lacks_entries =
       follower.next_index <= state_.log.GetBase().index || follower.has_unreadable_entries;
   if ((lacks_entries || follower.HasFlag(kNeedsSnapshot)) && follower.is_active &&
-      !follower.is_receiving_snapshot && state_.environment.Now() >= follower.next_snapshot_time) {
+      !state_.conditions.is_state_mismatched && !follower.is_receiving_snapshot &&
+      state_.environment.Now() >= follower.next_snapshot_time) {
     follower.is_receiving_snapshot = true;
     state_.environment.SendSnapshot(follower.node);
   }

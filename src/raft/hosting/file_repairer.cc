@@ -45,6 +45,22 @@ void FileRepairer::ApproveSnapshot(GroupId group) {
   }
 }
 
+void FileRepairer::SetStateMismatched(GroupId group, bool is_mismatched) {
+  constexpr uint32_t kStoredMismatchFeatureVersion = 6;
+  if (HostedReplica* replica = directory_.FindReplica(group)) {
+    replica->UpdateConsensus().SetStateMismatched(
+        is_mismatched, host_.handler.GetFeatureVersion() >= kStoredMismatchFeatureVersion);
+  }
+}
+
+std::vector<GroupId> FileRepairer::ListMismatchedGroups() const {
+  std::vector<GroupId> groups;
+  for (const auto& [id, replica] : directory_.GetReplicas()) {
+    if (replica.GetState().conditions.is_state_mismatched) groups.push_back(id);
+  }
+  return groups;
+}
+
 void FileRepairer::PinStateAt(GroupId group, LogIndex index, NodeId requester,
                               ReplicaSnapshots::PinCallback done) {
   if (HostedReplica* replica = directory_.FindReplica(group)) {

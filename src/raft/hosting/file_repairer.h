@@ -27,6 +27,10 @@ class FileRepairer {
   // The state of `group` in memory may replace its files.
   void ApproveSnapshot(GroupId group);
 
+  // See Conditions::is_state_mismatched.
+  void SetStateMismatched(GroupId group, bool is_mismatched);
+  std::vector<GroupId> ListMismatchedGroups() const;
+
   // See ReplicaSnapshots::PinStateAt. Does nothing without a replica of `group`.
   void PinStateAt(GroupId group, LogIndex index, NodeId requester,
                   ReplicaSnapshots::PinCallback done);

@@ -215,6 +215,7 @@ void ReplicaDirectory::RemoveReplica(HostedReplica& replica, MembershipRecord re
   GroupMetadata metadata = state.metadata;
   metadata.is_removed = true;
   metadata.divergence = Divergence::kNone;
+  metadata.is_state_mismatched = false;
   // If the node is added again, its empty log must not elect a candidate from before the removal.
   metadata.vote_floor.Merge({record.position, record.membership.voters});
   metadata.membership = std::move(record);

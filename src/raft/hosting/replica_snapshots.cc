@@ -298,6 +298,7 @@ void ReplicaSnapshots::SendTo(NodeId peer) {
 
 void ReplicaSnapshots::CancelObsoleteTransfers() {
   std::erase_if(senders_, [&](const auto& sender) {
+    if (state_.conditions.is_state_mismatched) return true;
     if (sending_term_ == 0) return state_.leader != kNoNode;
     Leader* leader = consensus_.GetLeader();
     if (leader == nullptr || state_.term != sending_term_) return true;
@@ -328,7 +329,7 @@ void ReplicaSnapshots::HandleRequest(NodeId sender, const Message& request) {
   consensus_.AdoptTerm(request.term);
   consensus_.LearnCommittedPosition(request.position);
   on_changed_();
-  if (!HasState()) return;
+  if (!HasState() || state_.conditions.is_state_mismatched) return;
   if (state_.conditions.applied_index < request.position.index) {
     // A suspended requester must learn that no other replica can lead.
     return SendBulk(sender, {.type = MessageType::kSnapshotReply, .flags = kRejected});
@@ -488,6 +489,11 @@ void ReplicaSnapshots::OnSnapshotFailed(const Status& error) {
   if (error.code() == ErrorCode::kIoError) return host_.Fail(error);
   spdlog::warn("event=snapshot_write_failed group={} error=[{}]", state_.group, error.ToString());
   next_write_time_ = host_.loop.Now() + kWriteRetryDelay;
+  if (!is_repair_approved_ && !is_file_damaged_) return;
+  // The program that has filled the disk may take the freed space during a delay.
+  host_.log->GetDamageRegistry().RecordRepairFailure(
+      error, std::max(GetStateBytes(), store_.GetFileBytes()),
+      guard_.Wrap([this] { next_write_time_ = {}; }));
 }
 
 void ReplicaSnapshots::SendSnapshotReply(NodeId peer, const Message& reply) {

@@ -182,6 +182,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   // A written snapshot whose entries stay in the log while a follower catches up on them.
   std::optional<SnapshotHeader> pending_base_;
   TimePoint compaction_deadline_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ridgeway::raft

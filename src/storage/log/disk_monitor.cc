@@ -32,6 +32,20 @@ void DiskMonitor::RecordWrite(uint64_t byte_count, bool was_disk_full) {
   if (was_disk_full || unmeasured_bytes_ >= max_unmeasured_bytes_) StartMeasurement();
 }
 
+void DiskMonitor::ReleaseReserveForRepair(uint64_t required_bytes, Task on_released) {
+  auto is_released = std::make_shared<bool>();
+  loop_.RunInBackground(
+      BackgroundExecutor::kLog,
+      [is_released, required_bytes, &file_system = file_system_, reserve_file = reserve_file_] {
+        const Result<uint64_t> free_bytes = file_system.GetFreeBytes();
+        *is_released =
+            free_bytes.ok() && reserve_file->ReleaseForRepair(required_bytes, *free_bytes);
+      },
+      [is_released, on_released = std::move(on_released)]() mutable {
+        if (*is_released) on_released();
+      });
+}
+
 // Not on the bulk executor, which may be busy filling the disk with a snapshot.
 void DiskMonitor::StartMeasurement() {
   if (std::exchange(is_measuring_, true)) return;

@@ -23,6 +23,9 @@ class DiskMonitor {
 
   void RecordWrite(uint64_t byte_count, bool was_disk_full);
 
+  // See ReserveFile::ReleaseForRepair. Runs `on_released` only after a success.
+  void ReleaseReserveForRepair(uint64_t required_bytes, Task on_released);
+
   // After Start, only BackgroundExecutor::kLog may use it.
   const std::shared_ptr<ReserveFile>& GetReserveFile() const { return reserve_file_; }
 

@@ -25,6 +25,11 @@ uint64_t ReserveFile::Refill(uint64_t free_bytes) {
   return size_bytes_ - initial_size_bytes;
 }
 
+bool ReserveFile::ReleaseForRepair(uint64_t required_bytes, uint64_t free_bytes) {
+  required_bytes += full_size_bytes_ / 16;  // For small files, and the file system's own blocks.
+  return free_bytes < required_bytes && Shrink(required_bytes - free_bytes, full_size_bytes_ / 4);
+}
+
 void ReserveFile::Open(FileSystem::OpenMode mode) {
   auto file = file_system_.Open("reserve", mode);
   if (!file.ok()) return;

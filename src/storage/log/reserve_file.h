@@ -20,6 +20,10 @@ class ReserveFile {
   bool ReleaseForCommit(uint64_t byte_count) { return Shrink(byte_count, full_size_bytes_ / 16); }
   bool ReleaseForRecovery(uint64_t byte_count) { return Shrink(byte_count, 0); }
 
+  // Makes `required_bytes` free on a disk that has `free_bytes`, unless less than a quarter of the
+  // full size would remain for commits. Returns true if it has shrunk the file.
+  bool ReleaseForRepair(uint64_t required_bytes, uint64_t free_bytes);
+
   // Restores the full size if the disk has twice that in `free_bytes`. Returns the bytes it took.
   uint64_t Refill(uint64_t free_bytes);
 

@@ -345,6 +345,7 @@ void SegmentPool::RunStep(absl::AnyInvocable<Status()> step,
         if (status->ok()) return resume();
         // No step holds data, and a disk that is broken fails the next commit too.
         spdlog::warn("event=log_maintenance_failed error=[{}]", status->ToString());
+        damage_.RecordRepairFailure(*status);
         retry_timer_.Start(kRetryDelay, resume);
       }));
 }

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "shard/state/shard_state.h"
 #include "simulation/cluster/cluster_fixture.h"
 #include "storage/node_file_names.h"
@@ -83,6 +81,28 @@ class ScrubTest : public ClusterFixture {
   void RestartNode(size_t index) {
     cluster_->GetMachine(index).LosePower();
     cluster_->StartNode(index);
+  }
+
+  void CorruptState(size_t index) {
+    const Replica& replica = *cluster_->FindMember(index)->replicas().FindReplica(kFirstShard);
+    const_cast<ShardState&>(replica.state()).counters.set_merges(1 << 20);
+  }
+
+  void RequestComparison(size_t index) {
+    pb::ControlRequest request;
+    request.mutable_scrub()->add_compared_groups(kFirstShard);
+    ASSERT_TRUE(cluster_->ControlAt(index, request).ok());
+  }
+
+  bool IsMismatched(size_t index) {
+    return !GetMetrics(index).disk_damage.mismatched_groups().empty();
+  }
+
+  bool AnswersLookup(size_t index) {
+    const Result<ReceivedReply> reply =
+        cluster_->Send(index, kFirstShard, {.operation = Operation::kLookup, .path = "/a"}, 2s);
+    return reply.ok() && reply->disposition == Disposition::kAnswered &&
+           reply->error == ErrorCode::kOk;
   }
 
   void ExpectPowerLossOfAllNodesLosesNothing() {
@@ -235,6 +255,7 @@ TEST_P(ScrubTest, DamageIsReportedUntilTheDiskHasSpaceForTheRepair) {
   const pb::StatusReply status = GetStatus();
   EXPECT_FALSE(status.settled());
   EXPECT_THAT(status.warnings(), Contains(StartsWith("node 1 has damaged files")));
+  EXPECT_THAT(status.warnings(), Contains(HasSubstr("the last attempt failed with no_space")));
   GetDisk(0).GetConditions() = {};
   ASSERT_TRUE(cluster_->WaitUntilSettled()) << GetStatus().DebugString();
   ExpectPowerLossOfAllNodesLosesNothing();
@@ -269,14 +290,84 @@ TEST_P(ScrubTest, GracefulStopAbandonsAnImpossibleRepair) {
   EXPECT_FALSE(cluster_->GetMachine(0).IsRunning());
 }
 
-TEST_P(ScrubTest, KnownIssueLeaderWhoseStateDiffersFromThePeersKeepsLeading) {
+TEST_P(ScrubTest, RepairOnAFullDiskUsesTheReserve) {
+  StartFilledCluster();
+  const uint64_t reserve_bytes = *OpenFile(0, "reserve")->GetSize();
+  GetDisk(0).GetConditions().capacity_bytes = GetDisk(0).GetUsedBytes();
+  FlipBits(0, "snapshot-1");
+  ExpectRepair(0);
+  EXPECT_GT(*OpenFile(0, "reserve")->GetSize(), reserve_bytes / 4);
+  ExpectPowerLossOfAllNodesLosesNothing();
+}
+
+TEST_P(ScrubTest, LeaderWhoseStateDiffersHandsOverAndAnswersNothingAcrossARestart) {
+  StartFilledCluster();
+  const size_t index = GetLeaderIndex(kFirstShard);
+  CorruptState(index);
+  RequestComparison(index);
+  ASSERT_TRUE(simulator_.RunUntil([&] { return IsMismatched(index); }, 3s));
+  // The regular snapshots store the wrong state with a valid checksum.
+  const uint64_t snapshot_count = GetMetrics(index).groups.at(kFirstShard).raft.snapshot_count;
+  for (int count = 0;
+       GetMetrics(index).groups.at(kFirstShard).raft.snapshot_count == snapshot_count; ++count) {
+    ASSERT_EQ(Create("/file-" + std::to_string(count)), ErrorCode::kOk);
+  }
+  for (int boot_count = 0; boot_count < 2; ++boot_count) {
+    simulator_.RunFor(5s);  // The controller tries to return the leadership.
+    EXPECT_TRUE(IsMismatched(index));
+    EXPECT_NE(GetLeaderIndex(kFirstShard), index);
+    EXPECT_FALSE(AnswersLookup(index));
+    EXPECT_TRUE(AnswersLookup((index + 1) % 3));
+    EXPECT_FALSE(GetStatus().settled());
+    RestartNode(index);
+  }
+}
+
+TEST_P(ScrubTest, ReplicaThatRepairsItsFileExposesAPeerWhoseStateDiffers) {
+  StartFilledCluster();
+  const size_t index = GetLeaderIndex(kFirstShard);
+  CorruptState(index);
+  FlipBits((index + 1) % 3, "snapshot-1");
+  ExpectRepair((index + 1) % 3);
+  EXPECT_TRUE(simulator_.RunUntil([&] { return IsMismatched(index); }, 3s));
+  EXPECT_FALSE(IsMismatched((index + 2) % 3));
+}
+
+// Only the mismatched replica has the last entry, so it must win the election.
+TEST_P(ScrubTest, ReplicaWhoseStateDiffersStillVotesAndPassesItsLogOn) {
   StartFilledCluster();
   const size_t leader = GetLeaderIndex(kFirstShard);
-  const Replica& replica = *cluster_->FindMember(leader)->replicas().FindReplica(kFirstShard);
-  const_cast<ShardState&>(replica.state()).counters.set_merges(1 << 20);
-  FlipBits(leader, "snapshot-1");
-  ASSERT_THAT(ScrubNode(leader, 4s).damage().mismatched_groups(), Contains(kFirstShard));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(GetLeaderIndex(kFirstShard), leader), "GetLeaderIndex");
+  const size_t mismatched = (leader + 1) % 3;
+  const size_t lagging = (leader + 2) % 3;
+  CorruptState(mismatched);
+  RequestComparison(mismatched);
+  ASSERT_TRUE(simulator_.RunUntil([&] { return IsMismatched(mismatched); }, 3s));
+  simulator_.GetNetwork().Isolate(cluster_->GetMachine(lagging).GetAddress());
+  ASSERT_EQ(Create("/last"), ErrorCode::kOk);
+  cluster_->GetMachine(leader).LosePower();
+  simulator_.GetNetwork().Heal();
+  EXPECT_EQ(Create("/later"), ErrorCode::kOk);
+  EXPECT_EQ(Lookup("/last"), ErrorCode::kOk);
+  EXPECT_EQ(GetLeaderIndex(kFirstShard), lagging);
+}
+
+TEST_P(ScrubTest, ReplicaWhoseStateDiffersSendsNoSnapshot) {
+  StartFilledCluster();
+  const size_t leader = GetLeaderIndex(kFirstShard);
+  const size_t mismatched = (leader + 1) % 3;
+  const size_t requester = (leader + 2) % 3;
+  CorruptState(mismatched);
+  RequestComparison(mismatched);
+  ASSERT_TRUE(simulator_.RunUntil([&] { return IsMismatched(mismatched); }, 3s));
+  cluster_->GetMachine(leader).LosePower();
+  FlipBits(requester, "snapshot-1");
+  RestartNode(requester);
+  simulator_.RunFor(10s);
+  EXPECT_FALSE(GetMetrics(requester).groups.at(kFirstShard).raft.has_state);
+  cluster_->StartNode(leader);
+  EXPECT_TRUE(simulator_.RunUntil(
+      [&] { return GetMetrics(requester).groups.at(kFirstShard).raft.has_state; }, 10s));
+  EXPECT_EQ(Create("/later"), ErrorCode::kOk);
 }
 
 TEST_P(ScrubTest, StartRepairsAndReportsASnapshotBeforeTheFirstPass) {

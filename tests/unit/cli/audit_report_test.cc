@@ -66,6 +66,14 @@ TEST_F(AuditReportTest, NamesTheReplicaWithADifferentAttribute) {
   EXPECT_THAT(Evaluate().problems,
               ElementsAre(AllOf(HasSubstr("the replicas differ"), HasSubstr("nodes [2]"),
                                 HasSubstr("nodes [1, 3]"))));
+  EXPECT_THAT(Evaluate().outvoted_replicas,
+              ElementsAre(testing::Pair(2, ElementsAre(kFirstShard))));
+}
+
+TEST_F(AuditReportTest, OutvotesNoReplicaIfAllDiffer) {
+  PutFile(replicas_[1], kDirectoryId, /*size=*/2);
+  PutFile(replicas_[2], kDirectoryId, /*size=*/3);
+  EXPECT_THAT(Evaluate().outvoted_replicas, IsEmpty());
 }
 
 TEST_F(AuditReportTest, FindsAnOrphanOnWhichAllReplicasAgree) {
