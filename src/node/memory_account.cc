@@ -34,11 +34,15 @@ constexpr double kResumeStateFraction = 0.95;
 void MemoryAccount::Update(uint64_t resident_bytes, uint64_t state_bytes, bool is_loading) {
   if (limit_bytes_ == 0) return;
   const double fraction = static_cast<double>(resident_bytes) / limit_bytes_;
-  if (fraction < kResumeFraction) {
+  const double lasting_fraction =
+      static_cast<double>(resident_bytes - std::min(resident_bytes, transient_bytes_)) /
+      limit_bytes_;
+  if (lasting_fraction < kResumeFraction) {
     max_state_bytes_.reset();
-  } else if (!is_loading && fraction >= (max_state_bytes_ ? next_fraction_ : kSoftLimitFraction)) {
+  } else if (!is_loading &&
+             lasting_fraction >= (max_state_bytes_ ? next_fraction_ : kSoftLimitFraction)) {
     max_state_bytes_ = std::min(state_bytes, max_state_bytes_.value_or(UINT64_MAX));
-    next_fraction_ = std::max(fraction + kGrowthFraction, kHardLimitFraction);
+    next_fraction_ = std::max(lasting_fraction + kGrowthFraction, kHardLimitFraction);
   }
   is_state_full_ = max_state_bytes_ &&
                    state_bytes >= *max_state_bytes_ * (is_state_full_ ? kResumeStateFraction : 1) +
@@ -49,8 +53,9 @@ void MemoryAccount::Update(uint64_t resident_bytes, uint64_t state_bytes, bool i
   previous_fraction_ = is_loading ? std::nullopt : std::optional(fraction);
 
   // Negative while renames use their reserve.
-  const double free_bytes = max_state_bytes_ ? static_cast<double>(*max_state_bytes_) - state_bytes
-                                             : (kSoftLimitFraction - fraction) * limit_bytes_;
+  const double free_bytes = max_state_bytes_
+                                ? static_cast<double>(*max_state_bytes_) - state_bytes
+                                : (kSoftLimitFraction - lasting_fraction) * limit_bytes_;
   const double reserve_bytes =
       fraction < kHardLimitFraction ? kRenameReserveFraction * limit_bytes_ : 0;
   budget_.rename_bytes =

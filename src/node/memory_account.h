@@ -39,6 +39,10 @@ class MemoryAccount {
   // From the next update on, the budget ignores `byte_count` of the state. `free_bytes` does not.
   void SetExemptBytes(uint64_t byte_count) { exempt_bytes_ = byte_count; }
 
+  // From the next update on, `byte_count` of the resident size does not make the node full: they
+  // are freed when a snapshot or a backup ends. Writes wait for them instead; see LimitPinnedPages.
+  void SetTransientBytes(uint64_t byte_count) { transient_bytes_ = byte_count; }
+
   // From the next update on, growth waits unless `byte_count` more would fit below the ceiling. See
   // GroupStatus::replay_excess_bytes.
   void SetReplayExcessBytes(uint64_t byte_count) { replay_excess_bytes_ = byte_count; }
@@ -59,6 +63,7 @@ class MemoryAccount {
   double next_fraction_ = 0;  // Of the limit: the resident size that lowers `max_state_bytes_`.
   std::optional<double> previous_fraction_;
   uint64_t exempt_bytes_ = 0;
+  uint64_t transient_bytes_ = 0;
   bool is_state_full_ = false;
   int64_t free_bytes_ = MemoryBudget::kUnlimitedBytes;
   MemoryBudget budget_;

@@ -23,6 +23,9 @@ constexpr int64_t kHeadroomDivisor = 2;
 constexpr uint64_t kMinRouteBytes = 512 << 10;
 // The nodes take up to this many measurements (4 s) to store new routes and report their memory.
 constexpr uint64_t kRouteRefillCount = 32;
+// Upper bounds of the free space that the compaction of a tree's two heaps leaves; see PageHeap.
+constexpr uint64_t kRetainedFreeSpaceDivisor = 12;
+constexpr uint64_t kRetainedArenaBytes = 4 << 20;
 
 bool HasTreeCopy(const LocalReplicas::Member& member) {
   return member.replica != nullptr && member.replica->state().name_space.tree().HasCopy();
@@ -76,6 +79,20 @@ void LimitRouteGrowth(const LocalReplicas& replicas, uint64_t spare_bytes) {
     uint64_t& allowance_bytes = member->context->route_allowance_bytes;
     allowance_bytes = std::min(allowance_bytes + max_bytes / kRouteRefillCount, max_bytes);
   }
+}
+
+uint64_t SumTransientBytes(const LocalReplicas& replicas) {
+  uint64_t total_bytes = 0;
+  for (const auto& [id, member] : replicas.members()) {
+    if (member->replica == nullptr) continue;
+    const EntryTree& tree = member->replica->state().name_space.tree();
+    const uint64_t compacted_bytes = tree.GetMemoryBytes() +
+                                     tree.GetMemoryBytes() / kRetainedFreeSpaceDivisor +
+                                     kRetainedArenaBytes;
+    total_bytes += std::max(tree.GetPinnedBytes(),
+                            tree.GetHeapBytes() - std::min(tree.GetHeapBytes(), compacted_bytes));
+  }
+  return total_bytes;
 }
 
 int64_t CountMemoryShares(const LocalReplicas& replicas) {

@@ -25,4 +25,8 @@ void LimitRouteGrowth(const LocalReplicas& replicas, uint64_t spare_bytes);
 // At least 1. The controller's replica does not count.
 int64_t CountMemoryShares(const LocalReplicas& replicas);
 
+// The pages that only copies of the trees refer to, and the free space that these leave behind
+// until HeapCompactor has returned it.
+uint64_t SumTransientBytes(const LocalReplicas& replicas);
+
 }  // namespace ridgeway

@@ -22,6 +22,19 @@ TEST(MemoryAccountTest, LetsTheStateReuseFreedMemory) {
   EXPECT_TRUE(account.IsExhausted());
 }
 
+TEST(MemoryAccountTest, PinnedPagesDoNotMakeTheNodeFull) {
+  MemoryAccount account(1000);
+  for (uint64_t pinned_bytes = 0; pinned_bytes <= 320; pinned_bytes += 10) {
+    account.SetTransientBytes(pinned_bytes);
+    account.Update(600 + pinned_bytes, 500);
+    EXPECT_GT(account.GetBudget().eventual_growth_bytes, 0) << pinned_bytes;
+    EXPECT_GT(account.GetBudget().write_bytes, 0) << pinned_bytes;
+  }
+  account.SetTransientBytes(50);
+  account.Update(910, 760);
+  EXPECT_EQ(account.GetBudget().eventual_growth_bytes, 0);
+}
+
 // A known issue: the maximum of the state is reset only below 80%.
 TEST(MemoryAccountTest, KnownIssuePeakOfBuffersLowersTheCapacity) {
   MemoryAccount account(1000);
