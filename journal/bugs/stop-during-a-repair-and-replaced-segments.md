@@ -25,9 +25,23 @@ One rule covers both: the current segment and the spares are damaged if their id
 - A mark by change time is ignored, since the next write sets it again. Otherwise each `chown`, and the rename of a recycled spare, would count as damage.
 - A check holds a weak reference to the open file. A removed spare's generation is reused, and its successor must not be compared with the old identity.
 
+## A repair on a full disk
+
+A snapshot that failed with `no_space` was retried every 2 s until an operator freed space, beside a `reserve` of 16 MiB.
+
+| Option | Verdict |
+| --- | --- |
+| Remove the damaged snapshot first | Frees the most, but a crash then loses a file of which only one block may be bad |
+| Release the whole reserve at the first failure | The program that fills the disk takes it, also if the snapshot could never fit, and elections then have no space |
+| Release only the missing bytes, only if a quarter remains, and retry at the next tick | Chosen |
+
+So a snapshot of up to about 11 MiB beyond the free space is repaired. For a larger one, and for any other cause, the warning of `status` now ends with the last error.
+
 ## Still open
 
-- Writes between the replacement of a segment and the next pass exist only in memory and in the unlinked file, as with a deleted segment. A check in each commit would close that window; its cost was not measured.
-- A replica whose digest differs from its peers' can still lead and send snapshots. To stop it safely, the comparison must show that two peers agree with each other, which it does not yet.
-- A repair's snapshot does not use `reserve`.
-- The warning of `status` does not carry the last error of a repair, which needs a new field in the report.
+Writes between the replacement of a segment and the next pass exist only in memory and in the unlinked file, as with a deleted segment. A check in each commit would close that window; its cost was not measured.
+
+[A replica whose state differs](mismatched-replica-keeps-serving.md) has an entry of its own.
+
+**Tests.** `scrub_test.cc`, `log_repair_test.cc` and `test_disk_damage.py`. The test of the graceful stop failed on a build without the wait. On 16 nodes in 4 racks, a flipped bit in the logs of two nodes,
+or in all three snapshots of a shard, was repaired before a restart of all nodes, and 200 of 200 files remained.

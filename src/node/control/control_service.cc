@@ -294,6 +294,9 @@ void ControlService::ReadCut(const pb::CutRequest& request, DoneCallback done) {
     if (status.group == request.shard() && status.has_diverged) {
       return done(Status(ErrorCode::kCorruption, "its log has diverged from the leader's"));
     }
+    if (status.group == request.shard() && status.is_state_mismatched) {
+      return done(Status(ErrorCode::kCorruption, "its state differs from that of its peers"));
+    }
   }
   replica->HandleCutRequest(request, WrapReply(&pb::ControlReply::mutable_cut, std::move(done)));
 }

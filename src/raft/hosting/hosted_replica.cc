@@ -9,6 +9,13 @@
 #include "raft/copy_advice.h"
 
 namespace ridgeway::raft {
+namespace {
+
+// See GroupStatus::declines_leadership.
+constexpr Duration kLastingDeclineDuration = 10s;
+constexpr Duration kMaxDeclineGap = 3s;
+
+}  // namespace
 
 HostedReplica::HostedReplica(HostContext& host, GroupId id, const PersistentState& persistent)
     : ReplicaEnvironment(host, id),
@@ -34,7 +41,7 @@ GroupStatus HostedReplica::GetStatus() const {
       .applied_index = state.conditions.applied_index,
       .snapshot_index = state.log.GetBase().index,
       .term_start_index = leader == nullptr ? 0 : leader->GetTermStartIndex(),
-      .is_recovering = state.is_recovering || !snapshots_.HasState(),
+      .is_recovering = state.is_recovering || !HasUsableState(),
       .has_state = snapshots_.HasState() || snapshots_.IsSuspended(),
       .is_loading = snapshots_.IsLoading(),
       .latest_membership = state.GetMembership(),
@@ -42,6 +49,9 @@ GroupStatus HostedReplica::GetStatus() const {
       .replay_excess_bytes = snapshots_.GetReplayExcessBytes(),
       .is_suspended = snapshots_.IsSuspended(),
       .is_behind_in_apply = snapshots_.HasState() && state.IsBehindInApply(),
+      .is_state_mismatched = state.conditions.is_state_mismatched,
+      .declines_leadership = last_decline_time_ >= first_decline_time_ + kLastingDeclineDuration &&
+                             GetHost().loop.Now() < last_decline_time_ + kMaxDeclineGap,
       .lagging_voters = leader == nullptr ? std::vector<NodeId>() : leader->ListLaggingVoters(),
       .is_blocked_as_copy = consensus_.IsBlockedAsCopy(),
       .conflicting_peers = {conflicting_peers.begin(), conflicting_peers.end()},
@@ -98,6 +108,10 @@ void HostedReplica::Tick(bool is_pinning) {
   UpdateConditions();
   UpdateConsensus().Tick();
   snapshots_.Tick(is_pinning);
+  if (GetState().conditions.declines_transfers || GetState().conditions.is_disk_slow) {
+    const TimePoint now = GetHost().loop.Now();
+    if (now >= std::exchange(last_decline_time_, now) + kMaxDeclineGap) first_decline_time_ = now;
+  }
   ReportBlockedCopy();
 }
 
@@ -214,7 +228,12 @@ void HostedReplica::LoadEntries(NodeId peer, LogIndex first_index, LogIndex last
 // Returns nullptr unless the leadership that the state machine knows of still lasts.
 Leader* HostedReplica::FindStartedLeader() {
   Leader* leader = consensus_.GetLeader();
-  return leader != nullptr && leader->GetTerm() == leading_term_ ? leader : nullptr;
+  const bool has_started = leader != nullptr && leader->GetTerm() == leading_term_;
+  return has_started && !GetState().conditions.is_state_mismatched ? leader : nullptr;
+}
+
+bool HostedReplica::HasUsableState() const {
+  return snapshots_.HasState() && !GetState().conditions.is_state_mismatched;
 }
 
 // A disk that is not stalled buffers the writes of at most Options::disk_stall_timeout.
@@ -233,8 +252,8 @@ void HostedReplica::UpdateConditions() {
   conditions.is_disk_stalled = GetHost().is_disk_stalled;
   conditions.is_append_buffer_full = IsAppendBufferFull();
   conditions.is_disk_full = GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
-  conditions.avoids_leadership =
-      GetHost().avoids_leadership || GetHost().loop.Now() < avoids_leadership_until_;
+  conditions.avoids_leadership = GetHost().avoids_leadership || conditions.is_state_mismatched ||
+                                 GetHost().loop.Now() < avoids_leadership_until_;
   conditions.declines_transfers = conditions.avoids_leadership || conditions.is_disk_full;
   conditions.is_disk_slow = GetHost().is_disk_slow;
   conditions.suspicion_time = GetHost().suspicion_time;
@@ -264,6 +283,7 @@ void HostedReplica::ReportLeadership() {
   }
   const Leader* leader = consensus_.GetLeader();
   if (!IsLeader() && leader != nullptr && GetState().IsVoter() &&
+      !GetState().conditions.is_state_mismatched &&
       GetAppliedIndex() >= leader->GetTermStartIndex()) {
     leading_term_ = leader->GetTerm();
     spdlog::info("event=elected group={} node={} term={}", GetState().group, GetState().self,
@@ -291,7 +311,7 @@ void HostedReplica::ReportReads() {
   ReadQueue& reads = consensus_.GetReads();
   // The clients of a follower that waits for memory should ask the leader at once.
   const bool can_serve_reads =
-      snapshots_.HasState() && !GetState().is_recovering &&
+      HasUsableState() && !GetState().is_recovering &&
       (IsLeader() || GetAppliedIndex() == GetState().commit_index || CanApply());
   if (can_serve_reads) {
     if (const auto ticket = reads.TakeConfirmed()) state_machine_.OnReadsConfirmed(*ticket);

@@ -61,6 +61,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   void SendSnapshot(NodeId peer) override { snapshots_.SendTo(peer); }
 
   Leader* FindStartedLeader();
+  bool HasUsableState() const;
   bool AffectsOnlyReads(NodeId sender, const Message& message) const;
   size_t GetStalledBytes() const;
   bool IsAppendBufferFull() const;
@@ -78,6 +79,8 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   Membership committed_membership_;
   uint64_t leading_term_ = 0;
   TimePoint avoids_leadership_until_;
+  TimePoint first_decline_time_;  // Of the latest period in which it has declined transfers.
+  TimePoint last_decline_time_;
   NodeId reported_leader_ = kNoNode;
   bool is_flush_scheduled_ = false;
   bool is_blocked_copy_reported_ = false;
