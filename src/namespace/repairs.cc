@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/trash_path.h"
+#include "namespace/directory_change.h"
 #include "namespace/nesting.h"
 #include "namespace/relative_paths.h"
 #include "namespace/repartition.h"
@@ -44,6 +45,7 @@ class AddressedSlot : public EntrySlot {
 BoundaryMap ExtractEntry(Namespace& name_space, const AddressedSlot& slot) {
   BoundaryMap& boundaries = slot.parent.partition->boundaries;
   BoundaryMap extracted;
+  slot.parent.partition->seal_id = 0;  // The recovery then unseals the tree, and reports it.
   if (slot.is_delegated()) extracted[""] = slot.parent.partition->GetBoundary(slot.path);
   const std::string start = std::string(slot.relative_path()) + '/';
   for (auto iterator = boundaries.lower_bound(start);
@@ -151,6 +153,15 @@ void RemoveEntryAt(Namespace& name_space, const pb::EntryAddress& entry) {
 void RenameEntryAt(Namespace& name_space, const pb::EntryAddress& entry) {
   const AddressedSlot slot(name_space, entry);
   if (slot.has_addressed_entry()) RenameConflictingEntry(name_space, slot);
+}
+
+void ChangeDirectoryAt(Namespace& name_space, const pb::EntryAddress& entry,
+                       const pb::DirectoryChange& change) {
+  AddressedSlot slot(name_space, entry);
+  if (slot.has_addressed_entry() && slot.is_delegated() && entry.id() == change.directory_id() &&
+      slot.entry.attributes.version <= change.update_count() + 1) {
+    ChangeDirectoryEntry(name_space, slot, change);
+  }
 }
 
 void AttachDirectory(Namespace& name_space, const pb::AttachDirectory& attach,

@@ -44,4 +44,8 @@ void UpdateBoundaryHints(Namespace& name_space, const pb::AttachDirectory& updat
 // Removes the part of `partition` from the first hash of `range`, which it contains, to the last.
 void DropRange(Namespace& name_space, Partition& partition, HashRange range);
 
+// Does nothing if the entry has had a later change.
+void ChangeDirectoryAt(Namespace& name_space, const pb::EntryAddress& entry,
+                       const pb::DirectoryChange& change);
+
 }  // namespace ridgeway

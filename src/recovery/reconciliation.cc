@@ -94,6 +94,7 @@ class Reconciler {
   Result<RepairPlan> PlanNamespaceRepair(InventoryCut& cut, const PartitionGraph& graph) {
     RIDGEWAY_ASSIGN_OR_RETURN(plan, PlanStaleCopyRemoval(cut, graph, online_ids_));
     if (plan.repairs.empty()) plan = PlanTreeRepair(graph);
+    if (plan.repairs.empty()) plan = PlanDirectoryRepair(graph);
     if (!plan.repairs.empty()) return std::move(plan);
     return PlanFreedFileSalvage(cut, graph, report_.freed_locations, accepts_freed_data_);
   }

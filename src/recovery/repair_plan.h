@@ -19,6 +19,7 @@ enum class Finding : uint8_t {
   kReattached,      // Its entry was lost, and possibly those of its ancestors.
   kLostAndFound,    // Its path, or that of its entries, was lost, so it is a child of the root.
   kUncertainWrite,  // See pb::UncertainWrites.
+  kUnsealed,        // Its sealed tree may have changed.
 };
 
 using Findings = std::set<std::pair<Finding, std::string>>;  // Each with its path.
@@ -50,6 +51,11 @@ RepairPlan PlanOverlapRemoval(const PartitionGraph& graph, std::string_view onli
 // tree_repairs.cc
 // Returns the next step toward one tree that holds all partitions, without a gap or a wrong prefix.
 RepairPlan PlanTreeRepair(const PartitionGraph& graph);
+
+// directory_repairs.cc
+// Gives the entry and the fragments of each boundary its newest attributes, and removes each seal
+// that a partition of its tree lacks.
+RepairPlan PlanDirectoryRepair(const PartitionGraph& graph);
 
 // route_repairs.cc
 // Gives the partitions of the offline shards a version above `min_version` and above all that their

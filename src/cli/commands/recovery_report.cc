@@ -25,6 +25,8 @@ std::pair<std::string_view, std::string_view> DescribeFinding(Finding finding) {
       return {"uncertain_write",
               "a write at or below it may have been applied although its client saw it fail; no "
               "data is freed for it"};
+    case Finding::kUnsealed:
+      return {"unsealed", "its seal was removed, because its tree may have lost or regained files"};
     case Finding::kLostAndFound:
       break;
   }

@@ -49,6 +49,10 @@ class PartitionAuditor {
     std::vector<const pb::Partition*>& fragments = node.mapped();
     std::ranges::sort(fragments, {},
                       [](const auto* fragment) { return fragment->route().first_hash(); });
+    const Entry directory = Partition::FromProto(*fragments[0]).GetDirectoryAttributes();
+    const uint64_t inherited_seal_id = seal_ids_[boundary.directory_id];
+    const uint64_t seal_id = directory.GetSealId().value_or(inherited_seal_id);
+    if (directory.GetSealId() && inherited_seal_id != 0) Report(path, "is sealed below a seal");
     uint64_t next_hash = 0;
     for (const pb::Partition* fragment : fragments) {
       const pb::Route& route = fragment->route();
@@ -57,12 +61,19 @@ class PartitionAuditor {
       if (route.prefix() != path) {
         Report(path, fmt::format("has a fragment with the prefix {}", QuoteText(route.prefix())));
       }
+      if (fragment->seal_id() != seal_id)
+        Report(path, "has a fragment with another seal than its tree");
+      if (fragment->directory_update_count() + 1 != directory.version ||
+          fragment->directory_attribute_block() != directory.attribute_block) {
+        Report(path, "has fragments with different attributes");
+      }
       if (!IsReachable(boundary, route.first_hash(), route.shard()) ||
           !IsReachable(boundary, route.last_hash(), route.shard())) {
         Report(path,
                fmt::format("has no hint that leads to its fragment on shard {}", route.shard()));
       }
       for (auto& [relative_path, child] : Partition::FromProto(*fragment).boundaries) {
+        seal_ids_[child.directory_id] = seal_id;
         pending_.emplace_back(JoinPath(path, relative_path), std::move(child));
       }
     }
@@ -87,6 +98,7 @@ class PartitionAuditor {
   std::map<EntryId, std::vector<const pb::Partition*>> unvisited_;
   std::map<std::pair<ShardId, EntryId>, FragmentMap> forwardings_;
   std::vector<std::pair<std::string, Boundary>> pending_;
+  std::map<EntryId, uint64_t> seal_ids_;  // Of the parent of each boundary.
   std::vector<std::string> problems_;
 };
 

@@ -4,6 +4,7 @@
 #include "base/injected_bug.h"
 #include "base/recovery_time.h"
 #include "base/trash_path.h"
+#include "namespace/directory_change.h"
 #include "namespace/quota.h"
 #include "namespace/repairs.h"
 #include "shard/recovery/suspension.h"
@@ -100,6 +101,13 @@ void SetPrefix(Namespace& name_space, const pb::Route& route) {
   renamed.prefix = route.prefix();
   renamed.outgoing = {};
   name_space.InsertPartition(std::move(renamed));
+}
+
+void ChangeDirectory(Namespace& name_space, const pb::ChangeDirectory& repair) {
+  if (repair.has_entry()) return ChangeDirectoryAt(name_space, repair.entry(), repair.change());
+  if (Partition* partition = FindUnchangedPartition(name_space, repair.partition())) {
+    ChangePartition(name_space, *partition, repair.change());
+  }
 }
 
 void DropRangeIfPermitted(ShardState& state, const pb::Route& route) {
@@ -232,6 +240,8 @@ void ApplySingleRepair(ShardState& state, const pb::Repair& repair) {
       return UpdateBoundaryHints(state.name_space, repair.update_hints(), is_offline);
     case pb::Repair::kSetPrefix:
       return SetPrefix(state.name_space, repair.set_prefix());
+    case pb::Repair::kChangeDirectory:
+      return ChangeDirectory(state.name_space, repair.change_directory());
     case pb::Repair::kDropRange:
       return DropRangeIfPermitted(state, repair.drop_range());
     case pb::Repair::kAcknowledgeReport:
@@ -255,6 +265,13 @@ bool HasConflict(const ShardState& state, const pb::Repair& repair,
     const pb::EntryAddress& entry =
         (repair.has_update_hints() ? repair.update_hints() : repair.attach_directory()).entry();
     return is_locked(FindPartitionOfEntry(state.name_space, entry), entry.relative_path());
+  }
+  if (const pb::ChangeDirectory& change = repair.change_directory();
+      repair.has_change_directory()) {
+    return change.has_entry()
+               ? is_locked(FindPartitionOfEntry(state.name_space, change.entry()),
+                           change.entry().relative_path())
+               : is_locked(FindUnchangedPartition(state.name_space, change.partition()), {});
   }
   if (!repair.has_set_prefix() && !repair.has_drop_range()) return false;
   const pb::Route& route = repair.has_set_prefix() ? repair.set_prefix() : repair.drop_range();
