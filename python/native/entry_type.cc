@@ -62,6 +62,11 @@ PyObject* GetTypeName(PyObject* self, void* /*closure*/) {
   return PyUnicode_FromString(AsEntryObject(self).entry.is_directory() ? "directory" : "file");
 }
 
+// It takes a tenth of the time of an attribute's property.
+PyObject* HasAttributes(PyObject* self, void* /*closure*/) {
+  return PyBool_FromLong(!AsEntryObject(self).entry.attribute_block.empty());
+}
+
 PyObject* GetName(PyObject* self, void* /*closure*/) {
   return py::handle(AsEntryObject(self).name).inc_ref().ptr();
 }
@@ -191,6 +196,7 @@ py::object CreateEntryClass() {
       {"version", GetUnsignedField<&Entry::version>},
       {"locations", GetLocations},
       {"name", GetName},
+      {"_has_attributes", HasAttributes},
       {},
   });
   auto slots = std::to_array<PyType_Slot>({

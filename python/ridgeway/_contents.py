@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import errno
 import functools
+import io
 from typing import Any
 
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
@@ -16,7 +17,10 @@ _COMPARED_BYTE_COUNT = 65536
 
 
 class Contents:
-    """The first `entry.size` bytes of any of a file's copies, or of its concatenated objects."""
+    """The first `entry.size` bytes of any of a file's copies, or of its combined objects.
+
+    The entry's layout takes precedence over that of the store.
+    """
 
     def __init__(self, store: ObjectStore, path: str, entry: Entry) -> None:
         if entry.type == "directory":
@@ -25,6 +29,7 @@ class Contents:
         self._store = store
         self._path = path
         self._locations = entry.locations
+        self._layout = entry.layout
         self._object_sizes = {0: entry.size} if len(self._locations) == 1 else {}
         self._copy_index = 0  # Of the last copy that could be read.
 
@@ -33,14 +38,16 @@ class Contents:
         start, end, _ = slice(start, end).indices(self.entry.size)
         if start >= end:
             return b""
-        layout = getattr(self._store, "layout", None)
+        layout = self._layout.kind if self._layout else getattr(self._store, "layout", None)
         if layout == "copies":
             return self._read_any_copy(start, end)
         try:
+            if self._layout and layout == "stripes" and self._locations:
+                return self._read_stripes(start, end, self._layout.stripe_bytes)
             if layout != "concatenation" and not self._is_unambiguous(end):
                 raise OSError(errno.EIO, "the file's first object is short, and the others may be "
-                              "copies or its continuation; give the object store the layout "
-                              "'copies' or 'concatenation'", self._path)
+                              "copies or its continuation; give the file or the object store the "
+                              "layout 'copies' or 'concatenation'", self._path)
             return self._check_length(self._read_concatenation(start, end), start, end)
         except (FileNotFoundError, IsADirectoryError, NotADirectoryError, KeyError) as error:
             # fsspec and its mappers take these errors for a path that does not exist.
@@ -73,6 +80,24 @@ class Contents:
                                                     min(end - offset, size)))
             offset += size
         return b"".join(parts)
+
+    def _read_stripes(self, start: int, end: int, stripe_bytes: int) -> bytes:
+        """Reads one range of each object."""
+        row_bytes = stripe_bytes * len(self._locations)
+
+        def get_object_offset(index: int, file_offset: int) -> int:
+            row, row_offset = divmod(file_offset, row_bytes)
+            return row * stripe_bytes + min(max(row_offset - index * stripe_bytes, 0), stripe_bytes)
+
+        ranges = []
+        for index, location in enumerate(self._locations):
+            first, last = get_object_offset(index, start), get_object_offset(index, end)
+            data = self._store.read_range(location, first, last) if first < last else b""
+            ranges.append(io.BytesIO(self._check_length(data, first, last)))
+        return b"".join(
+            ranges[block % len(ranges)].read((block + 1) * stripe_bytes
+                                             - max(block * stripe_bytes, start))
+            for block in range(start // stripe_bytes, -(-end // stripe_bytes)))
 
     def _is_unambiguous(self, end: int) -> bool:
         """True if the bytes before offset `end` cannot depend on the layout."""

@@ -6,8 +6,8 @@ import errno
 from collections.abc import Callable, Iterable
 from typing import TypeVar
 
-from ridgeway import Client
 from ridgeway._errors import is_refusal
+from ridgeway._links import LinkFollower
 
 Item = TypeVar("Item")
 
@@ -15,7 +15,7 @@ Item = TypeVar("Item")
 class Traversal:
     """Skips a subdirectory that has gone, but fails if it is the root that has gone."""
 
-    def __init__(self, client: Client, root_path: str, root_id: int) -> None:
+    def __init__(self, client: LinkFollower, root_path: str, root_id: int) -> None:
         self._client = client
         self._root_path = root_path
         self._root_id = root_id
@@ -26,6 +26,11 @@ class Traversal:
         if self._client.lookup(self._root_path).id != self._root_id:
             raise FileNotFoundError(errno.ENOENT, "the directory was replaced during the scan",
                                     self._root_path)
+
+    def resolve_paths(self, paths: list[str]) -> list[str]:
+        """Replaces the root's path, which starts each of `paths`, with one that has no link."""
+        root_path = self._client.resolve_path(self._root_path)
+        return [f"{root_path}/{path[len(self._root_path):]}" for path in paths]
 
     def read_directory(self, path: str, read: Callable[[str], Iterable[Item]]) -> list[Item] | None:
         """Returns all of read(path), or None if the directory `path` has left its parent."""

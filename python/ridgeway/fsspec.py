@@ -26,6 +26,7 @@ from ridgeway._cache_files import adapt_cache_files, download_cached_copy
 from ridgeway._call_stack import find_wrapper_exception, is_called_by_cache_download
 from ridgeway._contents import Contents, FileReader
 from ridgeway._errors import is_refusal
+from ridgeway._links import LinkFollower
 from ridgeway._transaction import Transaction
 from ridgeway._traversal import Traversal
 from ridgeway._wrappers import adapt_wrapper_transactions, create_uncommitted_append_error
@@ -38,9 +39,11 @@ _IS_LEGACY_FSSPEC = [int(part) for part in re.findall(r"\d+", fsspec.__version__
 
 # The errors that prove that a path does not exist. The base class treats every OSError as one of
 # these, an unavailable shard included.
-_MISSING_PATH_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG)
+_MISSING_PATH_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG, errno.ELOOP)
 
 _MAX_CACHED_STORE_OBJECT_COUNT = 16
+
+_MAX_PREFIX_LENGTH = 63  # Of characters, which have at most the 255 bytes of a name.
 
 _WILDCARD = re.compile(r"[*?[]")
 
@@ -76,8 +79,15 @@ def _omit_descendants(paths: list[str]) -> list[str]:
 
 
 def _describe_entry(path: str, entry: Entry) -> dict[str, Any]:
-    return {"name": path, "type": entry.type, "size": entry.size, "mtime": entry.mtime_ns / 1e9,
+    item = {"name": path, "type": entry.type, "size": entry.size, "mtime": entry.mtime_ns / 1e9,
             "id": entry.id, "version": entry.version, "locations": entry.locations}
+    if entry._has_attributes:
+        for name in ("mode", "uid", "gid", "layout", "user_attributes"):
+            if (value := getattr(entry, name)) not in (None, {}):
+                item[name] = value
+        if (target := entry.link_target) is not None:
+            item.update(type="other", islink=True, destination=target)
+    return item
 
 
 def _is_exclusive(mode: str) -> bool:
@@ -170,9 +180,43 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             return [cls._strip_protocol(item) for item in path]
         return posixpath.join("/", super()._strip_protocol(path))
 
+    @property
+    def _follower(self) -> LinkFollower:
+        return LinkFollower(self.client)
+
     def info(self, path: str, **options: Any) -> dict[str, Any]:
+        """Describes the target of a symbolic link, whereas a listing describes the link."""
         path = self._strip_protocol(path)
-        return _describe_entry(path, self.client.lookup(path))
+        follower = self._follower
+        entry = follower.look_up_link(path)
+        item = _describe_entry(path, target := follower.follow_link(path, entry))
+        if target is not entry:
+            item.update(islink=True, destination=entry.link_target)
+        return item
+
+    def _find_link(self, path: str) -> Entry | None:
+        try:
+            return self._follower.look_up_link(self._strip_protocol(path))
+        except OSError as error:
+            if error.errno not in _MISSING_PATH_ERRNOS:
+                raise
+            return None
+
+    def lexists(self, path: str, **options: Any) -> bool:
+        return self._find_link(path) is not None
+
+    def islink(self, path: str) -> bool:
+        return (entry := self._find_link(path)) is not None and entry.link_target is not None
+
+    def symlink(self, src: str, dst: str, **options: Any) -> None:
+        """Creates the link `dst`. A `src` without the protocol is stored as it is."""
+        self._check_writable(dst)
+        self.client.create_symlink(self._strip_protocol(dst),
+                                   self._strip_protocol(src) if "://" in str(src) else src)
+
+    def chmod(self, path: str, mode: int) -> None:
+        self._check_writable(path)
+        self.client.update(self.client.resolve_path(self._strip_protocol(path)), mode=mode)
 
     def _find_info(self, path: str) -> dict[str, Any]:
         """Returns info(path), or an empty dictionary if `path` does not exist."""
@@ -209,7 +253,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
                         detail: bool) -> Iterator[tuple[str, Any, Any]]:
         """`traversal` is None for the root."""
         try:
-            traversal = traversal or Traversal(self.client, path, self.client.lookup(path).id)
+            traversal = traversal or Traversal(self._follower, path, self._follower.lookup(path).id)
             items = traversal.read_directory(path, self.ls)
             traversal.check_root()
             if items is None:
@@ -225,7 +269,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         children: dict[str, dict[str, Any]] = {"directory": {}, "file": {}}
         for item in items:
             name = "" if item["name"] == path else posixpath.basename(item["name"])
-            children[item["type"]][name] = item
+            children["directory" if item["type"] == "directory" else "file"][name] = item
         directories, files = (group if detail else list(group) for group in children.values())
         if topdown:
             yield path, directories, files
@@ -245,36 +289,42 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         # _strip_protocol takes longer than a lookup, and does not change a plain absolute path.
         names = [path if isinstance(path, str) and path[:1] == "/" != path[-1]
                  else self._strip_protocol(path) for path in paths]
-        # The second lookup of a missing path raises its error.
-        return [(self.client.lookup(name) if entry is None else entry).size
+        # The second lookup follows the links of a path, or raises its error.
+        return [(self._follower.lookup(name) if entry is None
+                 or (entry._has_attributes and entry.link_target) else entry).size
                 for name, entry in zip(names, self.client.lookup_many(names))]
 
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
         prefix = posixpath.join(path, "")
         try:
+            entries = self._follower.list(path)
             if not detail:
-                return sorted(f"{prefix}{entry.name}" for entry in self.client.list(path))
-            return sorted((_describe_entry(f"{prefix}{entry.name}", entry)
-                           for entry in self.client.list(path)), key=operator.itemgetter("name"))
+                return sorted(prefix + entry.name for entry in entries)
+            return sorted((_describe_entry(prefix + entry.name, entry) for entry in entries),
+                          key=operator.itemgetter("name"))
         except NotADirectoryError:
             item = self.info(path)
             return [item if detail else item["name"]]
 
     def _scan_tree(self, path: str) -> Iterator[tuple[str, Entry]]:
         """Yields the paths and entries below the directory `path`, in no order."""
-        root_depth = _count_components(path)
-        if root_depth == path.count("/") or path == "/":  # `path` is canonical.
-            return self.client.walk(path)
         prefix = posixpath.join(path, "")
-        return ((prefix + canonical_path.split("/", root_depth + 1)[-1], entry)
-                for canonical_path, entry in self.client.walk(path))
 
-    def _list_matches(self, traversal: Traversal, path: str,
-                      match_name: Callable[[str], object]) -> list[tuple[str, Entry]]:
+        def walk(root: str) -> Iterator[tuple[str, Entry]]:
+            root_depth = _count_components(root)
+            if root == path and (root_depth == root.count("/") or root == "/"):  # It is canonical.
+                return self.client.walk(root)
+            return ((prefix + canonical_path.split("/", root_depth + 1)[-1], entry)
+                    for canonical_path, entry in self.client.walk(root))
+
+        return self._follower.scan_directory(path, walk)
+
+    def _list_matches(self, traversal: Traversal, path: str, match_name: Callable[[str], object],
+                      name_prefix: str = "") -> list[tuple[str, Entry]]:
         prefix = posixpath.join(path, "")
         return traversal.read_directory(path, lambda _: (
-            (prefix + name, entry) for entry in self.client.list(path)
+            (prefix + name, entry) for entry in self._follower.list(path, prefix=name_prefix)
             if match_name(name := entry.name))) or []
 
     def _list_levels(self, traversal: Traversal, path: str,
@@ -293,7 +343,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             return super().find(path, maxdepth=maxdepth, withdirs=withdirs, detail=detail,
                                 **options)
         items = {path: root} if withdirs and not _IS_LEGACY_FSSPEC else {}
-        traversal = Traversal(self.client, path, root["id"])
+        traversal = Traversal(self._follower, path, root["id"])
         for name, entry in (self._scan_tree(path) if maxdepth is None
                             else self._list_levels(traversal, path, maxdepth)):
             if withdirs or entry.type == "file":
@@ -302,13 +352,14 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             traversal.check_root()
         return {name: items[name] for name in sorted(items)} if detail else sorted(items)
 
-    def _look_up_existing(self, paths: list[str]) -> Iterator[tuple[str, Entry]]:
+    def _look_up_existing(self, paths: list[str],
+                          traversal: Traversal) -> Iterator[tuple[str, Entry]]:
         try:
-            entries = self.client.lookup_many(paths)
+            entries = self.client.lookup_many(traversal.resolve_paths(paths))
         except OSError as error:
             if error.errno not in _MISSING_PATH_ERRNOS:
                 raise
-            entries = [self.client.lookup(path) if self.exists(path) else None for path in paths]
+            entries = [self._find_link(path) for path in paths]
         return ((path, entry) for path, entry in zip(paths, entries) if entry is not None)
 
     def _walk_matches(self, path: str, pattern: str) -> Iterator[tuple[str, Entry]]:
@@ -316,8 +367,8 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         match = _compile_glob(pattern).match
         offset = len(posixpath.join(path, ""))
         adds_slash = not _IS_LEGACY_FSSPEC and f"/{pattern}".endswith(("/", "/**"))
-        if adds_slash and match(""):
-            yield from self._look_up_existing([path])
+        if adds_slash and match("") and self.exists(path):
+            yield path, self._follower.lookup(path)
         for item in self._scan_tree(path):
             if match(f"{item[0]}/" if adds_slash and item[1].type == "directory" else item[0],
                      offset):
@@ -332,10 +383,11 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             walk_matches = functools.partial(self._walk_matches, pattern=pattern)
             return [item for path in directories
                     for item in traversal.read_directory(path, walk_matches) or []]
-        if _WILDCARD.search(component):
+        if wildcard := _WILDCARD.search(component):
             match_name = _compile_glob(component).match
+            name_prefix = component[:min(wildcard.start(), _MAX_PREFIX_LENGTH)]
             matches = [item for path in directories
-                       for item in self._list_matches(traversal, path, match_name)]
+                       for item in self._list_matches(traversal, path, match_name, name_prefix)]
         else:
             matches = self._look_up_matches(traversal, directories, component)
         if slash:
@@ -348,10 +400,10 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
                          name: str) -> list[tuple[str, Entry]]:
         """Repeats the lookups of missing paths, since the root may have been away meanwhile."""
         paths = [f"{directory}/{name}" for directory in directories]
-        matches = dict(self._look_up_existing(paths))
+        matches = dict(self._look_up_existing(paths, traversal))
         while paths := [path for path in paths if path not in matches]:
             traversal.check_root()
-            late_matches = dict(self._look_up_existing(paths))
+            late_matches = dict(self._look_up_existing(paths, traversal))
             if not late_matches:
                 break
             matches.update(late_matches)
@@ -370,7 +422,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
                 or (root_info := self._find_info(root or "/")).get("type") != "directory"):
             return super().glob(path, *arguments, **options)
         _compile_glob(pattern)  # An invalid pattern raises even if no directory matches.
-        traversal = Traversal(self.client, root or "/", root_info["id"])
+        traversal = Traversal(self._follower, root or "/", root_info["id"])
         matches = self._expand_pattern(traversal, [root or "/"],
                                        pattern[len(root) + 1:] + "/" * path.endswith("/"))
         if "/" in pattern[len(root) + 1:]:
@@ -384,7 +436,9 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
            withdirs: bool = False, **options: Any) -> Any:
         """A directory has the size 0. The shards compute the total of a whole tree."""
         if total and maxdepth is None and self.isdir(path):
-            return self.client.get_disk_usage(self._strip_protocol(path)).size_bytes
+            return next(self._follower.scan_directory(
+                self._strip_protocol(path),
+                lambda root: iter([self.client.get_disk_usage(root).size_bytes])))
         items = self.find(path, maxdepth, withdirs, detail=True, **options)
         sizes = {name: item["size"] for name, item in items.items()}
         return sum(sizes.values()) if total else sizes
@@ -403,7 +457,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             raise OSError(errno.ENOTSUP,
                           "Ridgeway stores locations, not file data; pass an object_store", path)
         path = self._strip_protocol(path)
-        return Contents(self.object_store, path, self.client.lookup(path))
+        return Contents(self.object_store, path, self._follower.lookup(path))
 
     def open(self, path: str, mode: str = "rb", block_size: int | None = None,
              cache_options: dict[str, Any] | None = None, compression: str | None = None,
