@@ -16,6 +16,8 @@ REPEATABLE_OPTIONS = {
     "ridgeway credentials issue --write", "ridgeway credentials issue --seed",
     "ridgeway host start --seed", "ridgeway host configure --seed",
     "ridgeway-bench run --echo-servers", "ridgeway-bench merge --affected-nodes",
+    "ridgeway create --user-attribute", "ridgeway update --user-attribute",
+    "ridgeway mkdir --user-attribute", "ridgeway ln --user-attribute",
     "ridgeway-bench verify --faults"}
 
 

@@ -9,6 +9,7 @@
 #include "cli/backup/restore_source.h"
 #include "cli/backup/restored_locations.h"
 #include "cli/backup/trash_staging.h"
+#include "cli/concurrent_calls.h"
 #include "cli/garbage/restore_guard.h"
 #include "cli/garbage/shared_locations.h"
 #include "cli/output.h"
@@ -143,6 +144,24 @@ Status RecordRestoreEvent(Session& session, std::string_view file_path, const Re
   return session.SendRequest(request).status();
 }
 
+// A seal says that its tree is final, and would stop the restore of a missing entry.
+Status RestoreSeals(Session& session, const std::vector<std::string>& paths, bool is_complete) {
+  if (paths.empty()) return Status();
+  if (!is_complete) {
+    PrintMessage(
+        fmt::format("warning: entries may be missing, so {} trees are not sealed, such as {}",
+                    paths.size(), QuoteText(paths.front())));
+    return Status();
+  }
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  return RunConcurrentCalls(
+      *client, paths.size(), [&](AsyncClient& async_client, size_t index, StatusCallback done) {
+        async_client.SealTree(
+            paths[index],
+            [done = std::move(done)](const Result<uint64_t>& seal_id) { done(seal_id.status()); });
+      });
+}
+
 Status CreateEntries(Session& session, const BackupReader& backup, const RestoreScope& scope,
                      TrashStaging& trash, RestoredLocations& locations, ImportOptions options,
                      RestoreGuard& guard) {
@@ -157,12 +176,15 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
   };
   Status skipped_entry_status;         // With --keep-going.
   std::vector<pb::Quota> root_quotas;  // Set last, since it would count the staged trash.
+  std::vector<std::string> sealed_paths;
   const auto import_scope = [&](const RestoreScope& partial_scope) -> Status {
     RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, partial_scope));
     MissingEntrySource missing_entries(*source, locations);
     RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, missing_entries, options));
     if (summary.has_stopped_early) return summary.status;
     if (skipped_entry_status.ok()) skipped_entry_status = summary.status;
+    // With --to /, the root takes the place of a directory that may be sealed.
+    std::ranges::remove_copy(summary.sealed_paths, std::back_inserter(sealed_paths), "/");
     std::vector<pb::Quota> quotas;
     for (pb::Quota& quota : source->GetQuotas()) {
       (IsRootPath(quota.path()) ? root_quotas : quotas).push_back(std::move(quota));
@@ -186,6 +208,9 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
   }
   RIDGEWAY_RETURN_IF_ERROR(trash_status);
   RIDGEWAY_RETURN_IF_ERROR(RestoreQuotas(session, root_quotas));
+  const bool is_complete = skipped_entry_status.ok() &&
+                           (!backup.metadata() || backup.metadata()->skipped_shards().empty());
+  RIDGEWAY_RETURN_IF_ERROR(RestoreSeals(session, sealed_paths, is_complete));
   return skipped_entry_status;
 }
 

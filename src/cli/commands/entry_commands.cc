@@ -1,7 +1,10 @@
+#include "base/attribute_block.h"
 #include "base/check.h"
 #include "base/path.h"
 #include "cli/commands/commands.h"
+#include "cli/json_string.h"
 #include "cli/output.h"
+#include "cli/transfer/attribute_fields.h"
 #include "cli/transfer/entry_json.h"
 #include "cli/transfer/entry_record.h"
 
@@ -14,6 +17,7 @@ struct EntryArguments {
   UpdateOptions attributes;
   MkdirOptions mkdir;
   bool replace = false;
+  bool is_symbolic = false;
   bool recursive = false;
   bool force = false;
   RemoveTreeOptions removal;
@@ -25,6 +29,25 @@ std::string FormatEntryJson(std::string_view path, const Entry& entry) {
   return json_text;
 }
 
+std::string FormatAttributeLines(const Entry& entry) {
+  const Attributes attributes = entry.GetAttributes();
+  std::string text;
+  if (attributes.link_target)
+    text += fmt::format("target:    {}\n", QuoteIfNeeded(*attributes.link_target));
+  if (attributes.mode) text += fmt::format("mode:      {:04o}\n", *attributes.mode);
+  if (attributes.uid) text += fmt::format("uid:       {}\n", *attributes.uid);
+  if (attributes.gid) text += fmt::format("gid:       {}\n", *attributes.gid);
+  if (const std::optional<Layout>& layout = attributes.layout) {
+    text += fmt::format("layout:    {}{}\n", GetLayoutName(layout->kind),
+                        layout->stripe_bytes != 0 ? fmt::format(":{}", layout->stripe_bytes) : "");
+  }
+  for (const auto& [name, value] : attributes.user_attributes.value_or(UserAttributes())) {
+    text += fmt::format("attribute: {}={}\n", QuoteIfNeeded(name), QuoteIfNeeded(value));
+  }
+  if (const auto seal_id = entry.GetSealId()) text += fmt::format("seal:      {}\n", *seal_id);
+  return text;
+}
+
 std::string FormatEntryText(std::string_view path, const Entry& entry) {
   std::string locations;
   for (const Location& location : entry.locations) {
@@ -32,9 +55,10 @@ std::string FormatEntryText(std::string_view path, const Entry& entry) {
   }
   return fmt::format(
       "path:      {}\ntype:      {}\nid:        {}\nversion:   {}\nsize:      {}\n"
-      "mtime_ns:  {} ({})\nlocations:{}\n",
+      "mtime_ns:  {} ({})\nlocations:{}\n{}",
       FormatName(path), entry.is_directory() ? "directory" : "file", entry.id, entry.version,
-      entry.size, entry.mtime_ns, FormatUtcTime(entry.mtime_ns / 1'000'000'000), locations);
+      entry.size, entry.mtime_ns, FormatUtcTime(entry.mtime_ns / 1'000'000'000), locations,
+      FormatAttributeLines(entry));
 }
 
 // A write prints its entry only with --json.
@@ -50,14 +74,28 @@ Status RunLookup(Session& session, const EntryArguments& arguments) {
   return session.PrintResult(FormatEntryJson(path, entry), FormatEntryText(path, entry));
 }
 
+Status RunResolve(Session& session, const EntryArguments& arguments) {
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  RIDGEWAY_ASSIGN_OR_RETURN(path, client->ResolvePath(arguments.path));
+  return session.PrintResult(fmt::format(R"({{"path": {}}})", FormatJsonString(path)),
+                             FormatName(path) + '\n');
+}
+
 Status RunCreate(Session& session, const EntryArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   const UpdateOptions& attributes = arguments.attributes;
   const CreateOptions options{.size = attributes.size.value_or(0),
                               .locations = attributes.locations.value_or(std::vector<Location>()),
                               .mtime_ns = attributes.mtime_ns,
-                              .replace = arguments.replace};
+                              .replace = arguments.replace,
+                              .if_version = attributes.if_version,
+                              .attributes = attributes.attributes};
   return PrintWriteResult(session, arguments.path, client->Create(arguments.path, options));
+}
+
+Status RunLink(Session& session, const EntryArguments& arguments) {
+  if (arguments.is_symbolic) return RunCreate(session, arguments);
+  return MakeArgumentError("there are no hard links; pass -s for a symbolic link");
 }
 
 Status RunUpdate(Session& session, const EntryArguments& arguments) {
@@ -70,6 +108,7 @@ Status RunMkdir(Session& session, const EntryArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   MkdirOptions options = arguments.mkdir;
   options.exist_ok = options.parents;
+  options.attributes = arguments.attributes.attributes;
   return PrintWriteResult(session, arguments.path, client->Mkdir(arguments.path, options));
 }
 
@@ -101,16 +140,57 @@ Status RunRmdir(Session& session, const EntryArguments& arguments) {
   return session.PrintResult();
 }
 
+Status ParseLayout(std::string_view text, std::optional<Layout>& layout) {
+  const size_t colon = text.find(':');
+  RIDGEWAY_ASSIGN_OR_RETURN(kind, ParseLayoutName(text.substr(0, colon)));
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      stripe_bytes,
+      ParseInteger<uint64_t>("the stripe size", colon == text.npos ? "0" : text.substr(colon + 1)));
+  layout = {kind, stripe_bytes};
+  return Status();
+}
+
+// The options that files, links and directories have in common.
+Command& AddOwnerOptions(Command& command, Attributes& attributes) {
+  const auto parse_mode = [&attributes](const std::string& text) {
+    const Result<uint32_t> mode = ParseOctalMode(text);
+    if (mode.ok()) attributes.mode = *mode;
+    return mode.status();
+  };
+  const auto parse_user_attribute = [&attributes](const std::string& text) {
+    if (!attributes.user_attributes) attributes.user_attributes.emplace();
+    if (text.empty()) return Status();
+    const size_t separator = text.find('=');
+    if (separator == text.npos)
+      return MakeArgumentError("{} is not NAME=VALUE", QuoteExcerpt(text));
+    return AddUserAttribute(text.substr(0, separator), text.substr(separator + 1),
+                            *attributes.user_attributes);
+  };
+  return command.AddParsed("--mode", "OCTAL", parse_mode, "The permission bits")
+      .AddInteger<uint32_t>("--uid", attributes.uid, "The owner's user id")
+      .AddInteger<uint32_t>("--gid", attributes.gid, "The owner's group id")
+      .AddParsedList("--user-attribute", "NAME=VALUE", parse_user_attribute,
+                     "One of the user attributes, which replace all earlier ones; '' for none");
+}
+
 Command& AddAttributeOptions(Command& command, UpdateOptions& attributes) {
   const auto parse_locations = [&attributes](const std::string& text) {
     return AppendLocations(
         text, attributes.locations ? *attributes.locations : attributes.locations.emplace());
   };
-  return command.AddInteger<uint64_t>("--size", attributes.size, "The size in bytes")
+  const auto parse_layout = [&attributes](const std::string& text) {
+    return ParseLayout(text, attributes.attributes.layout);
+  };
+  return AddOwnerOptions(command, attributes.attributes)
+      .AddInteger<uint64_t>("--if-version", attributes.if_version,
+                            "Fail unless the entry exists and has this version")
+      .AddInteger<uint64_t>("--size", attributes.size, "The size in bytes")
+      .AddParsed("--layout", "LAYOUT", parse_layout, "copies, concatenation or stripes:BYTES")
       .AddParsedList("--location,--locations", "SERVER:OBJECT,...", parse_locations,
                      "The locations, in order; '' for none")
-      .AddInteger<int64_t>("--mtime-ns", attributes.mtime_ns,
-                           "Default: the current time; an update of the locations alone keeps it");
+      .AddInteger<int64_t>(
+          "--mtime-ns", attributes.mtime_ns,
+          "Default: the current time; an update of only locations or attributes keeps it");
 }
 
 }  // namespace
@@ -122,13 +202,21 @@ void AddEntryCommands(Command& root) {
         .AddText("path", arguments->path, "An absolute path", Presence::kRequired);
   };
   add_command("lookup", "Print an entry", RunLookup);
+  add_command("resolve", "Follow the symbolic links of a path, and print the result", RunResolve);
+  Command link = root.AddCommand("ln", "Create a symbolic link", arguments, RunLink);
+  AddOwnerOptions(link, arguments->attributes.attributes)
+      .AddText("target", arguments->attributes.attributes.link_target,
+               "Absolute, or relative to the link's directory", Presence::kRequired)
+      .AddText("path", arguments->path, "The absolute path of the link", Presence::kRequired)
+      .AddFlag("-s,--symbolic", arguments->is_symbolic, "Required, since there are no hard links")
+      .AddFlag("-f,--replace", arguments->replace, "Replace an existing file or link atomically");
   Command create = add_command("create", "Create a file; its parent must exist", RunCreate);
   AddAttributeOptions(create, arguments->attributes)
       .AddFlag("--replace", arguments->replace, "Replace an existing file atomically");
-  Command update = add_command("update", "Change a file's attributes", RunUpdate);
+  Command update = add_command("update", "Change an entry's attributes", RunUpdate);
   AddAttributeOptions(update, arguments->attributes)
-      .AddInteger<uint64_t>("--if-version", arguments->attributes.if_version,
-                            "Fail unless the file has this version");
+      .AddText("--link-target", arguments->attributes.attributes.link_target,
+               "The new target of a symbolic link");
   add_command("mv", "Rename a file or directory atomically", RunRename)
       .AddText("destination", arguments->destination, "The new path", Presence::kRequired)
       .AddInteger<uint64_t>("--if-version", arguments->attributes.if_version,
@@ -141,7 +229,8 @@ void AddEntryCommands(Command& root) {
                "Move a directory tree to the trash, atomically")
       .AddFlag("--permanent", arguments->removal.permanent, "With -r, skip the trash")
       .AddFlag("-f,--force", arguments->force, "Succeed if the path does not exist");
-  add_command("mkdir", "Create a directory", RunMkdir)
+  Command mkdir = add_command("mkdir", "Create a directory", RunMkdir);
+  AddOwnerOptions(mkdir, arguments->attributes.attributes)
       .AddFlag("-p,--parents", arguments->mkdir.parents,
                "Create missing ancestors, and accept an existing directory");
   add_command("rmdir", "Remove an empty directory", RunRmdir);

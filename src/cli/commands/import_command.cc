@@ -6,6 +6,7 @@
 #include "cli/transfer/import_source.h"
 #include "cli/transfer/import_tracker.h"
 #include "cli/transfer/importer.h"
+#include "cli/transfer/mirror.h"
 
 namespace ridgeway {
 namespace {
@@ -14,6 +15,7 @@ struct ImportArguments {
   std::string file_path;
   ParseOptions parse_options;
   ImportOptions options;
+  std::optional<std::string> mirror_path;
   bool dry_run = false;
   bool allows_empty = false;
 };
@@ -40,31 +42,75 @@ Status PrintRecords(RecordSource& source, bool keep_going) {
   return tracker.GetStatus();
 }
 
+Status CheckMirrorInput(const InputIndex& input, const ImportArguments& arguments) {
+  RIDGEWAY_RETURN_IF_ERROR(
+      AddContext("--mirror needs a complete input, and has changed nothing", input.status()));
+  if (input.has_paths() || arguments.allows_empty) return Status();
+  return MakeArgumentError(
+      "the input has no path at or below {}, so --mirror would remove all that is there; if that "
+      "is intended, pass --allow-empty",
+      QuoteText(*arguments.mirror_path));
+}
+
+// For --update and --mirror, which must know the whole input before their first write.
+Result<ImportSummary> UpdateEntries(const ClientConfig& config, ImportSource& source,
+                                    const ImportArguments& arguments, uint64_t& removed_count) {
+  RIDGEWAY_ASSIGN_OR_RETURN(root_path, NormalizePath(arguments.mirror_path.value_or("/")));
+  RIDGEWAY_ASSIGN_OR_RETURN(first_pass, source.Reopen());
+  const InputIndex input = InputIndex::Build(
+      *first_pass,
+      arguments.mirror_path ? std::optional<std::string_view>(root_path) : std::nullopt);
+  ImportOptions options = arguments.options;
+  options.update = true;
+  options.input = &input;
+  if (!arguments.mirror_path) return ImportEntries(config, source, options);
+
+  RIDGEWAY_RETURN_IF_ERROR(CheckMirrorInput(input, arguments));
+  RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config));
+  RIDGEWAY_RETURN_IF_ERROR(RenameConflictingEntries(*client, root_path, input));
+  options.removes_absent_attributes = true;
+  RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, source, options));
+  if (summary.status.ok() && source.consumed_bytes() != first_pass->consumed_bytes()) {
+    summary.status = MakeArgumentError("the input has changed during the import");
+  }
+  summary.status = summary.status.ok()
+                       ? RemoveObsoleteEntries(*client, root_path, input, removed_count)
+                       : AddContext("--mirror has removed nothing", summary.status);
+  return summary;
+}
+
 Status RunImport(Session& session, const ImportArguments& arguments) {
   ParseOptions parse_options = arguments.parse_options;
-  parse_options.is_update = arguments.options.update;
-  RIDGEWAY_ASSIGN_OR_RETURN(source, ImportSource::Open(arguments.file_path, parse_options));
+  parse_options.is_update = arguments.options.update || arguments.mirror_path;
+  const auto open = parse_options.is_update && !arguments.dry_run ? ImportSource::OpenRereadable
+                                                                  : ImportSource::Open;
+  RIDGEWAY_ASSIGN_OR_RETURN(source, open(arguments.file_path, parse_options));
   if (arguments.dry_run) {
     RIDGEWAY_RETURN_IF_ERROR(PrintRecords(*source, arguments.options.keep_going));
     return CheckInputIsNotEmpty(*source, arguments);
   }
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
-  RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, *source, arguments.options));
+  uint64_t removed_count = 0;
+  RIDGEWAY_ASSIGN_OR_RETURN(summary, parse_options.is_update
+                                         ? UpdateEntries(config, *source, arguments, removed_count)
+                                         : ImportEntries(config, *source, arguments.options));
   if (summary.status.ok()) RIDGEWAY_RETURN_IF_ERROR(CheckInputIsNotEmpty(*source, arguments));
   const uint64_t entry_count = summary.created_file_count + summary.updated_file_count +
                                summary.existing_file_count + summary.directory_count;
   const std::string updates =
-      arguments.options.update ? fmt::format("{} updated files, ", summary.updated_file_count) : "";
+      parse_options.is_update ? fmt::format("{} updated files, ", summary.updated_file_count) : "";
   PrintMessage(fmt::format(
-      "imported {} entries in {:.1f} s: {}{} new files, {} existing files, {} directories",
+      "imported {} entries in {:.1f} s: {}{} new files, {} existing files, {} directories{}",
       entry_count, summary.elapsed_s, updates, summary.created_file_count,
-      summary.existing_file_count, summary.directory_count));
-  RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(
-      fmt::format(R"({{"entry_count": {}, "created_file_count": {}, "existing_file_count": {}, )"
-                  R"("updated_file_count": {}, "directory_count": {}, "elapsed_s": {:.3f}}})",
-                  entry_count, summary.created_file_count, summary.existing_file_count,
-                  summary.updated_file_count, summary.directory_count, summary.elapsed_s)));
+      summary.existing_file_count, summary.directory_count,
+      arguments.mirror_path ? fmt::format("; removed {} entries", removed_count) : ""));
+  RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(fmt::format(
+      R"({{"entry_count": {}, "created_file_count": {}, "existing_file_count": {}, )"
+      R"("updated_file_count": {}, "directory_count": {}, "removed_count": {}, )"
+      R"("elapsed_s": {:.3f}}})",
+      entry_count, summary.created_file_count, summary.existing_file_count,
+      summary.updated_file_count, summary.directory_count, removed_count, summary.elapsed_s)));
   return summary.status;
 }
 
@@ -78,6 +124,8 @@ void AddImportCommand(Command& root) {
                Presence::kRequired)
       .AddFlag("--update", arguments->options.update,
                "Change existing files; a line's version must match")
+      .AddText("--mirror", arguments->mirror_path,
+               "As --update, and then remove what the input lacks below this directory")
       .AddFlag("--keep-going", arguments->options.keep_going,
                "Report each failed line and continue")
       .AddFlag("--dry-run", arguments->dry_run,

@@ -1,4 +1,5 @@
 #include <absl/functional/function_ref.h>
+#include <absl/strings/escaping.h>
 #include <fmt/ranges.h>
 #include <unistd.h>
 
@@ -18,6 +19,7 @@
 #include "cli/scan/name_pattern.h"
 #include "cli/transfer/entry_json.h"
 #include "client/blocking_driver.h"
+#include "client/scans/list_filters.h"
 
 namespace ridgeway {
 namespace {
@@ -25,6 +27,7 @@ namespace {
 struct ScanArguments {
   std::string path = "/";
   ListOptions list;
+  std::optional<std::string> cursor;  // Decoded.
   WalkOptions walk;
   std::string type;
   std::optional<std::string> name_pattern;
@@ -73,6 +76,14 @@ Status PrintScan(Client& client, std::string_view path, const ScanRequest& reque
     for (const NamedEntry& item : page) printer.format_entry(item.name, item.entry, output);
     return printer.write_output(output);
   });
+}
+
+Status PrintChildren(std::string_view path, const EntryPage& children,
+                     const EntryPrinter& printer) {
+  std::string output;
+  for (const auto& [name, entry] : children)
+    printer.format_entry(JoinPath(path, name), entry, output);
+  return printer.write_output(output);
 }
 
 // Returns the directories in the trash that hold what was below `path`.
@@ -157,21 +168,32 @@ Status PrintEntries(Session& session, const ScanArguments& arguments, ScanDepth 
   RIDGEWAY_RETURN_IF_ERROR(top_entry.status());
   if (!top_entry->is_directory()) return PrintFile(path, *top_entry, std::nullopt, printer);
   if (depth == ScanDepth::kChildren) {
-    return PrintScan(*client, path, {.operation = Operation::kList, .limit = arguments.list.limit},
-                     printer);
+    for (const std::unique_ptr<Scan> scan = client->List(path, arguments.list);;) {
+      RIDGEWAY_ASSIGN_OR_RETURN(page, scan->ReadPage());
+      if (page.empty()) return Status();
+      RIDGEWAY_RETURN_IF_ERROR(PrintChildren(path, page, printer));
+    }
   }
   RIDGEWAY_RETURN_IF_ERROR(printer.write_output({}));
   RIDGEWAY_RETURN_IF_ERROR(detector.RecordDirectories(*client, path, top_entry->id));
   return PrintScan(*client, path, {.root_id = top_entry->id, .observer = &detector}, printer);
 }
 
+// The letter of find(1).
+char GetTypeLetter(const Entry& entry) {
+  if (entry.is_directory()) return 'd';
+  return entry.is_symlink() ? 'l' : 'f';
+}
+
 void AppendListingLine(const ScanArguments& arguments, std::string_view name, const Entry& entry,
                        std::string& output) {
   if (arguments.long_format) {
-    output += fmt::format("{} {:>15} {} ", entry.is_directory() ? 'd' : '-', entry.size,
-                          FormatUtcTime(entry.mtime_ns / 1'000'000'000));
+    output += fmt::format("{} {:>15} {} ", GetTypeLetter(entry) == 'f' ? '-' : GetTypeLetter(entry),
+                          entry.size, FormatUtcTime(entry.mtime_ns / 1'000'000'000));
   }
   output += FormatName(name);
+  if (arguments.long_format && entry.is_symlink())
+    output += " -> " + FormatName(*entry.GetAttributes().link_target);
   output += arguments.null_terminated ? '\0' : '\n';
 }
 
@@ -179,7 +201,7 @@ Status PrintListing(Session& session, const ScanArguments& arguments, ScanDepth 
   const std::optional<NamePattern> pattern(arguments.name_pattern);
   bool is_empty = true;
   const auto format_entry = [&](std::string_view path, const Entry& entry, std::string& output) {
-    if (!arguments.type.empty() && arguments.type.starts_with('d') != entry.is_directory()) return;
+    if (!arguments.type.empty() && arguments.type[0] != GetTypeLetter(entry)) return;
     if (pattern && !pattern->Matches(GetBaseName(path))) return;
     if (session.json()) {
       output += std::exchange(is_empty, false) ? "[" : ",\n ";
@@ -196,7 +218,51 @@ Status PrintListing(Session& session, const ScanArguments& arguments, ScanDepth 
   return detector.ReportChanges();
 }
 
+Status PrintPage(Session& session, const ScanArguments& arguments) {
+  if (arguments.list.sort)
+    return MakeArgumentError("--sort reads all children, so it takes no --cursor");
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  RIDGEWAY_ASSIGN_OR_RETURN(path, NormalizePath(arguments.path));
+  ListPageOptions options{
+      .cursor = *arguments.cursor, .part = arguments.list.part, .prefix = arguments.list.prefix};
+  if (arguments.list.limit != 0) options.limit = arguments.list.limit;
+  RIDGEWAY_ASSIGN_OR_RETURN(page, client->ListPage(path, std::move(options)));
+  std::vector<std::string> objects;
+  std::string lines;
+  for (const auto& [name, entry] : page.entries) {
+    AppendEntryJson(JoinPath(path, name), entry, EntryDetail::kFull, objects.emplace_back());
+    AppendListingLine(arguments, name, entry, lines);
+  }
+  const std::string cursor = absl::BytesToHexString(page.cursor);
+  if (!session.json() && !cursor.empty()) PrintMessage("continue with --cursor " + cursor);
+  return session.PrintResult(
+      fmt::format(R"({{"entries": [{}], "cursor": {}}})", fmt::join(objects, ",\n "),
+                  cursor.empty() ? "null" : FormatJsonString(cursor)),
+      lines);
+}
+
+Status ParseCursor(const std::string& text, std::optional<std::string>& cursor) {
+  const bool is_hexadecimal = !text.empty() && text.size() % 2 == 0 &&
+                              text.find_first_not_of("0123456789abcdef") == text.npos;
+  if (text != "start" && !is_hexadecimal) {
+    return MakeArgumentError("{} is neither \"start\" nor a cursor that ls has printed",
+                             QuoteExcerpt(text));
+  }
+  cursor = is_hexadecimal ? absl::HexStringToBytes(text) : "";
+  return Status();
+}
+
+Status ParsePart(std::string_view text, ListPart& part) {
+  const size_t slash = text.find('/');
+  if (slash == text.npos) return MakeArgumentError("{} is not INDEX/COUNT", QuoteExcerpt(text));
+  RIDGEWAY_ASSIGN_OR_RETURN(index, ParseInteger<uint32_t>("INDEX", text.substr(0, slash)));
+  RIDGEWAY_ASSIGN_OR_RETURN(count, ParseInteger<uint32_t>("COUNT", text.substr(slash + 1)));
+  part = {index, count};
+  return GetListedHashes(part, /*name_prefix=*/"").status();
+}
+
 Status RunList(Session& session, const ScanArguments& arguments) {
+  if (arguments.cursor) return PrintPage(session, arguments);
   return PrintListing(session, arguments, ScanDepth::kChildren);
 }
 
@@ -347,14 +413,27 @@ void AddScanCommands(Command& root) {
         .AddFlag("-l,--long", arguments->long_format, "Print the type, size and time too")
         .AddFlag("-0,--null", arguments->null_terminated, "End each line with NUL");
   };
-  add_listing("ls", "List a directory's children, in no particular order", RunList)
+  add_listing("ls", "List a directory's children", RunList)
+      .AddFlag("--sort", arguments->list.sort, "Order the names bytewise")
+      .AddText("--prefix", arguments->list.prefix, "Only names that start with this text")
+      .AddParsed(
+          "--part", "INDEX/COUNT",
+          [&part = arguments->list.part](const std::string& text) { return ParsePart(text, part); },
+          "Only one of COUNT disjoint parts, from 0 to COUNT - 1")
+      .AddParsed(
+          "--cursor", "CURSOR",
+          [&cursor = arguments->cursor](const std::string& text) {
+            return ParseCursor(text, cursor);
+          },
+          "Print one page and the next cursor; 'start' for the first page")
       .AddInteger<uint64_t>("--limit", arguments->list.limit, "Print at most this many",
                             Presence::kOptional, {.minimum = 1});
   add_listing("find", "List everything below a directory", RunFind)
       .AddInteger<uint32_t>("--server", arguments->walk.server,
                             "Only files with a location on this storage server, in the trash too")
       .AddText("--name", arguments->name_pattern, "Only names that match this shell pattern")
-      .AddChoice("--type", arguments->type, {"file", "directory", "f", "d"}, "Only this type");
+      .AddChoice("--type", arguments->type, {"file", "directory", "link", "f", "d", "l"},
+                 "Only this type");
   add_command("du", "Count the files, directories and bytes below a directory", RunDiskUsage)
       .AddInteger<uint32_t>("-d,--depth", arguments->depth,
                             "Print each directory up to this many levels below it too")

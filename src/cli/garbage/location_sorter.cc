@@ -1,25 +1,17 @@
 #include "cli/garbage/location_sorter.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
-#include <cstdlib>
 #include <cstring>
 #include <queue>
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "cli/temporary_file.h"
 
 namespace ridgeway {
 namespace {
 
 constexpr uint64_t kKeysPerRead = 4096;
-
-// /tmp is often in memory.
-std::string GetTemporaryDirectory() {
-  const char* directory = secure_getenv("TMPDIR");
-  return directory != nullptr && *directory != '\0' ? directory : "/var/tmp";
-}
 
 }  // namespace
 
@@ -35,10 +27,9 @@ Status LocationSorter::AddLocation(const Location& location) {
 
 Status LocationSorter::WriteRun() {
   if (!file_.IsOpen()) {
-    file_path_ = GetTemporaryDirectory() + "/ridgeway-locations-XXXXXX";
-    file_ = Descriptor(mkostemp(file_path_.data(), O_CLOEXEC));
-    if (!file_.IsOpen()) return MakeSystemError("create", file_path_);
-    if (unlink(file_path_.c_str()) != 0) return MakeSystemError("unlink", file_path_);
+    RIDGEWAY_ASSIGN_OR_RETURN(file, CreateTemporaryFile("locations"));
+    file_ = std::move(file.descriptor);
+    file_path_ = std::move(file.path);
   }
   std::ranges::sort(unsorted_keys_);
   const std::string_view bytes(reinterpret_cast<const char*>(unsorted_keys_.data()),

@@ -121,6 +121,10 @@ class CsvParser : public RecordParser {
       RIDGEWAY_RETURN_IF_ERROR(builder.SetField(column, {}));
       return AppendJsonLocations(text, builder.StartLocationList());
     }
+    if (column == RecordField::kUserAttributes && !text.empty()) {
+      RIDGEWAY_RETURN_IF_ERROR(builder.SetField(column, {}));
+      return AddJsonUserAttributes(text, builder.StartUserAttributes());
+    }
     return builder.SetField(column, text);
   }
 
@@ -154,7 +158,7 @@ class CsvParser : public RecordParser {
     if (index >= header_.columns.size() || !IsAttributeColumn(header_.columns[index])) return true;
     const RecordField column = header_.columns[index];
     // A quote after a path may be the first half of an escaped quote.
-    if (column == RecordField::kPath) return false;
+    if (column == RecordField::kPath || column == RecordField::kLinkTarget) return false;
     const std::string_view text = fields.back();
     return IsQuoted(index) || (column == RecordField::kType && !text.empty()) ||
            (column == RecordField::kLocations && text.ends_with(']')) ||

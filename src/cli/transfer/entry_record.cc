@@ -7,17 +7,22 @@
 #include <algorithm>
 #include <array>
 
+#include "base/attribute_block.h"
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
 #include "cli/parsing.h"
+#include "cli/transfer/attribute_fields.h"
 
 namespace ridgeway {
 namespace {
 
 // Indexed by RecordField.
-constexpr std::array<std::string_view, 9> kFieldNames = {
-    "path", "type", "size", "mtime_ns", "locations", "server", "object", "mtime", "if_version"};
+constexpr std::array<std::string_view, 16> kFieldNames = {
+    "path",      "type",        "size",   "mtime_ns",     "locations",
+    "server",    "object",      "mtime",  "mode",         "uid",
+    "gid",       "link_target", "layout", "stripe_bytes", "user_attributes",
+    "if_version"};
 
 template <typename Value, typename Target>
 Status AssignResult(const Result<Value>& result, Target& target) {
@@ -71,7 +76,8 @@ RecordField ParseFieldName(std::string_view name) {
       return static_cast<RecordField>(index);
     }
   }
-  return key == "id" || key == "version" ? RecordField::kAssigned : RecordField::kUnknown;
+  return key == "id" || key == "version" || key == "sealid" ? RecordField::kAssigned
+                                                            : RecordField::kUnknown;
 }
 
 RecordField IdentifyField(std::string_view name, const ParseOptions& options) {
@@ -93,18 +99,34 @@ std::string_view GetFieldName(RecordField field) { return kFieldNames[static_cas
 bool HasAttribute(EntryType type, RecordField field) {
   using enum RecordField;
   return type == EntryType::kFile ||
-         (field != kSize && field != kLocations && field != kServer && field != kObject);
+         (field != kSize && field != kLocations && field != kServer && field != kObject &&
+          field != kLinkTarget && field != kLayout && field != kStripeBytes);
 }
 
-Result<EntryType> ParseEntryType(std::string_view text) {
+bool HasAttributesOf(const Entry& entry, const EntryRecord& record, bool is_exact) {
+  if (record.attribute_block == entry.attribute_block) return true;
+  AttributeFields actual = AttributeFields::ParseValid(entry.attribute_block);
+  actual.flags &= AttributeFields::kSettableFlags;
+  AttributeFields expected = is_exact ? AttributeFields() : actual;
+  expected.Merge(AttributeFields::ParseValid(record.attribute_block));
+  expected.flags &= AttributeFields::kSettableFlags;
+  return expected.Encode() == actual.Encode();
+}
+
+Status RecordBuilder::SetType(std::string_view text) {
   const std::string name = GetLowerCaseLettersAndDigits(text);
-  if (name == "file" || name == "f") return EntryType::kFile;
-  if (name == "directory" || name == "dir" || name == "d") return EntryType::kDirectory;
+  if (name == "symlink" || name == "link" || name == "l") link_type_text_ = text;
+  if (name == "file" || name == "f" || !link_type_text_.empty()) return Status();
+  if (name == "directory" || name == "dir" || name == "d") {
+    record_.type = EntryType::kDirectory;
+    return Status();
+  }
   if (name == kIncompleteExportType) {
     return MakeArgumentError(
         "the export that wrote this input failed, so it lacks entries; export again");
   }
-  return MakeArgumentError("type {} is neither \"file\" nor \"directory\"", QuoteExcerpt(text));
+  return MakeArgumentError("type {} is neither \"file\" nor \"directory\" nor \"symlink\"",
+                           QuoteExcerpt(text));
 }
 
 Status AppendLocations(std::string_view text, std::vector<Location>& locations) {
@@ -146,7 +168,7 @@ Status RecordBuilder::SetField(RecordField field, std::string_view text) {
       record_.path = text;
       return Status();
     case RecordField::kType:
-      return AssignResult(ParseEntryType(text), record_.type);
+      return SetType(text);
     case RecordField::kSize:
       return AssignResult(ParseInteger<uint64_t>(name, text), record_.size);
     case RecordField::kMtimeNs:
@@ -160,9 +182,55 @@ Status RecordBuilder::SetField(RecordField field, std::string_view text) {
       return AssignResult(ParseInteger<uint32_t>(name, text), single_location_.server);
     case RecordField::kObject:
       return AssignResult(ParseInteger<uint64_t>(name, text), single_location_.object);
-    default:
+    case RecordField::kLocations:
       return AppendLocations(text, record_.locations);
+    default:
+      return SetAttribute(field, text);
   }
+}
+
+Status RecordBuilder::SetAttribute(RecordField field, std::string_view text) {
+  const std::string_view name = GetFieldName(field);
+  if ((field == RecordField::kLayout || field == RecordField::kStripeBytes) &&
+      !attributes_.layout) {
+    attributes_.layout.emplace();
+  }
+  switch (field) {
+    case RecordField::kMode:
+      return AssignResult(ParseUntypedMode(text), attributes_.mode);
+    case RecordField::kUid:
+      return AssignResult(ParseInteger<uint32_t>(name, text), attributes_.uid);
+    case RecordField::kGid:
+      return AssignResult(ParseInteger<uint32_t>(name, text), attributes_.gid);
+    case RecordField::kLinkTarget:
+      attributes_.link_target = text;
+      return Status();
+    case RecordField::kLayout:
+      return AssignResult(ParseLayoutName(GetLowerCaseLettersAndDigits(text)),
+                          attributes_.layout->kind);
+    case RecordField::kStripeBytes:
+      return AssignResult(ParseInteger<uint64_t>(name, text), attributes_.layout->stripe_bytes);
+    default:
+      return MakeArgumentError("{} {} is not a JSON object", name, QuoteExcerpt(text));
+  }
+}
+
+// The size of a link, which file system listings have, is the length of its target.
+Status RecordBuilder::ApplyAttributes() {
+  if (!link_type_text_.empty() && !attributes_.link_target)
+    return MakeArgumentError("type {} needs a link_target", QuoteExcerpt(link_type_text_));
+  if (attributes_.empty()) return Status();
+  if (HasField(RecordField::kStripeBytes) && !HasField(RecordField::kLayout)) {
+    return MakeArgumentError("stripe_bytes needs the layout \"stripes\"");
+  }
+  if (record_.type == EntryType::kDirectory && (attributes_.link_target || attributes_.layout)) {
+    return MakeArgumentError("a directory cannot have a link_target or a layout");
+  }
+  if (attributes_.link_target) {
+    if (!record_.locations.empty()) return MakeArgumentError("a symlink cannot have locations");
+    record_.size = 0;
+  }
+  return AssignResult(EncodeAttributes(attributes_), record_.attribute_block);
 }
 
 Status RecordBuilder::ApplyDirectorySuffix() {
@@ -198,6 +266,7 @@ Result<EntryRecord> RecordBuilder::Build(const ParseOptions& options) && {
   record_.keeps_locations =
       options.is_update && !HasField(RecordField::kLocations) && !HasField(RecordField::kServer);
   RIDGEWAY_RETURN_IF_ERROR(ApplyDirectorySuffix());
+  RIDGEWAY_RETURN_IF_ERROR(ApplyAttributes());
   if (!IsCanonicalPath(record_.path)) {
     RIDGEWAY_RETURN_IF_ERROR(AssignResult(NormalizePath(record_.path), record_.path));
   }

@@ -40,9 +40,16 @@ enum class RecordField : uint8_t {
   kLocations,
   kServer,  // With kObject, one location.
   kObject,
-  kMtime,      // In seconds or RFC 3339. kMtimeNs takes precedence.
+  kMtime,  // In seconds or RFC 3339. kMtimeNs takes precedence.
+  kMode,
+  kUid,
+  kGid,
+  kLinkTarget,
+  kLayout,
+  kStripeBytes,
+  kUserAttributes,
   kIfVersion,  // Only with ParseOptions::is_update, which also takes `version` for it.
-  kAssigned,   // An attribute that the cluster assigns: `id` or `version`.
+  kAssigned,   // An attribute that the cluster assigns: `id`, `version` or `seal_id`.
   kUnknown,
 };
 
@@ -68,13 +75,14 @@ std::string GetLowerCaseLettersAndDigits(std::string_view text);
 // Requires a `field` before kAssigned.
 std::string_view GetFieldName(RecordField field);
 
-// Returns false for the size and the location fields of a directory.
+// Returns false for the fields of a directory that only a file has.
 bool HasAttribute(EntryType type, RecordField field);
 
 // The type of the last line of an export that has failed.
 inline constexpr std::string_view kIncompleteExportType = "incomplete";
 
-Result<EntryType> ParseEntryType(std::string_view text);
+// Returns true if `entry` has each attribute of `record`, and with `is_exact` no other.
+bool HasAttributesOf(const Entry& entry, const EntryRecord& record, bool is_exact);
 
 // Appends the locations of "SERVER:OBJECT" pairs, separated by white space, ',', ';' or '|'.
 // Fails if `text` has separators and no pair.
@@ -92,6 +100,9 @@ class RecordBuilder {
     return record_.locations;
   }
 
+  // Likewise.
+  UserAttributes& StartUserAttributes() { return attributes_.user_attributes.emplace(); }
+
   FieldSet declared_fields() const { return declared_fields_; }
 
   // Normalizes the path and checks that the fields agree. A path with a trailing slash is a
@@ -100,11 +111,16 @@ class RecordBuilder {
 
  private:
   bool HasField(RecordField field) const { return set_fields_.Contains(field); }
+  Status SetType(std::string_view text);
+  Status SetAttribute(RecordField field, std::string_view text);
   Status ApplyDirectorySuffix();
+  Status ApplyAttributes();
 
   EntryRecord record_;
   Location single_location_;
   std::string mtime_text_;
+  Attributes attributes_;
+  std::string link_type_text_;  // Empty unless the type is that of a link.
   FieldSet declared_fields_;
   FieldSet set_fields_;  // Those with a value.
 };

@@ -6,9 +6,12 @@
 #include <mutex>
 #include <set>
 
+#include "base/check.h"
+#include "base/errors.h"
 #include "base/path.h"
 #include "cli/errors.h"
 #include "cli/output.h"
+#include "cli/temporary_file.h"
 
 namespace ridgeway {
 namespace {
@@ -28,10 +31,50 @@ class WarningPrinter {
   std::set<std::string, std::less<>> messages_;
 };
 
+// Opening it gives the same file an offset of its own.
+std::string GetDescriptorPath(int descriptor) {
+  return fmt::format("/proc/self/fd/{}", descriptor);
+}
+
+Result<Descriptor> CopyToTemporaryFile(int input, const std::string& input_path) {
+  RIDGEWAY_ASSIGN_OR_RETURN(file, CreateTemporaryFile("input"));
+  std::string buffer(1 << 20, '\0');
+  for (uint64_t offset = 0;;) {
+    const ssize_t byte_count =
+        RetryOnInterrupt([&] { return read(input, buffer.data(), buffer.size()); });
+    if (byte_count < 0) return MakeFileError("read", input_path, errno);
+    if (byte_count == 0) return std::move(file.descriptor);
+    RIDGEWAY_RETURN_IF_ERROR(WriteFully(file.descriptor.get(), offset,
+                                        std::string_view(buffer).substr(0, byte_count), file.path));
+    offset += byte_count;
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ImportSource>> ImportSource::Open(const std::string& path,
                                                          ParseOptions options) {
+  options.on_warning = [printer = std::make_shared<WarningPrinter>()](std::string_view message) {
+    printer->PrintOnce(message);
+  };
+  return OpenFile(path, std::move(options));
+}
+
+Result<std::unique_ptr<ImportSource>> ImportSource::OpenRereadable(const std::string& path,
+                                                                   ParseOptions options) {
+  RIDGEWAY_ASSIGN_OR_RETURN(source, Open(path, options));
+  // Standard input may start in the middle of its file.
+  if (source->size_bytes() > 0 && path != "-") return std::move(source);
+  RIDGEWAY_ASSIGN_OR_RETURN(copy, CopyToTemporaryFile(fileno(source->file_.get()), path));
+  return Open(GetDescriptorPath(copy.get()), std::move(options));
+}
+
+Result<std::unique_ptr<ImportSource>> ImportSource::Reopen() const {
+  return OpenFile(GetDescriptorPath(fileno(file_.get())), reader_.options());
+}
+
+Result<std::unique_ptr<ImportSource>> ImportSource::OpenFile(const std::string& path,
+                                                             ParseOptions options) {
   File file = path == "-" ? File(stdin, [](std::FILE*) { return 0; })
                           : File(std::fopen(path.c_str(), "re"), std::fclose);
   struct stat attributes {};
@@ -39,9 +82,6 @@ Result<std::unique_ptr<ImportSource>> ImportSource::Open(const std::string& path
     return MakeFileError("open", path, errno);
   }
   if (S_ISDIR(attributes.st_mode)) return MakeFileError("read", path, EISDIR);
-  options.on_warning = [printer = std::make_shared<WarningPrinter>()](std::string_view message) {
-    printer->PrintOnce(message);
-  };
   return std::unique_ptr<ImportSource>(new ImportSource(
       std::move(file), S_ISREG(attributes.st_mode) ? attributes.st_size : 0, std::move(options)));
 }
@@ -70,10 +110,9 @@ Result<std::optional<EntryRecord>> ImportSource::ReadRecord() {
 DirectoryTimes ImportSource::ScanDirectoryTimes() const {
   DirectoryTimes times;
   if (size_bytes_ == 0) return times;
-  // Opens the same file with an offset of its own.
-  const auto copy = Open(fmt::format("/proc/self/fd/{}", fileno(file_.get())), {});
+  const auto copy = Reopen();
   if (!copy.ok()) return times;
-  RecordReader reader(fileno((*copy)->file_.get()), reader_.options());
+  RecordReader& reader = (*copy)->reader_;
   while (true) {
     Result<std::optional<EntryRecord>> result = reader.ReadRecord();
     if (!result.ok()) continue;  // The main pass reports it.

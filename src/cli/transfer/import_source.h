@@ -19,6 +19,13 @@ class ImportSource final : public RecordSource {
   // Replaces `options.on_warning`: the source prints each distinct warning once.
   static Result<std::unique_ptr<ImportSource>> Open(const std::string& path, ParseOptions options);
 
+  // As Open, but copies an input that is no regular file to an unlinked one in $TMPDIR or /var/tmp.
+  static Result<std::unique_ptr<ImportSource>> OpenRereadable(const std::string& path,
+                                                              ParseOptions options);
+
+  // Returns another source at the start of the same regular file. They share their warnings.
+  Result<std::unique_ptr<ImportSource>> Reopen() const;
+
   // Accepts a path above kMaxPathBytes only after the record of its parent, as an export has it, or
   // in a record with a version, which creates nothing.
   Result<std::optional<EntryRecord>> ReadRecord() override;
@@ -37,6 +44,9 @@ class ImportSource final : public RecordSource {
 
  private:
   using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+  static Result<std::unique_ptr<ImportSource>> OpenFile(const std::string& path,
+                                                        ParseOptions options);
 
   ImportSource(File file, uint64_t size_bytes, ParseOptions options);
 

@@ -38,16 +38,17 @@ void ImportTracker::AddRecordFailure(const EntryRecord& record, const Status& er
              AddContext(fmt::format("line {}", record.line_number), error));
 }
 
-void ImportTracker::AddUnappliedDirectoryTime(const EntryRecord& record) {
+void ImportTracker::AddUnchangedDirectory(const EntryRecord& record) {
   const std::lock_guard lock(mutex_);
   if (unapplied_time_count_++ == 0) first_unapplied_time_path_ = record.path;
 }
 
 void ImportTracker::PrintWarnings() const {
   if (unapplied_time_count_ == 0) return;
-  PrintMessage(fmt::format(
-      "warning: mtime_ns was not applied to {} directories that already existed, such as {}",
-      unapplied_time_count_, QuoteExcerpt(first_unapplied_time_path_)));
+  PrintMessage(
+      fmt::format("warning: mtime_ns was not applied to {} directories that already existed, such "
+                  "as {}; nor were any other attributes",
+                  unapplied_time_count_, QuoteExcerpt(first_unapplied_time_path_)));
 }
 
 Status ImportTracker::GetStatus() const {

@@ -24,8 +24,8 @@ class ImportTracker {
   // `error` is the cluster's answer for `record`.
   void AddRecordFailure(const EntryRecord& record, const Status& error);
 
-  // The directory of `record` exists with another `mtime_ns`, which cannot be changed.
-  void AddUnappliedDirectoryTime(const EntryRecord& record);
+  // The directory of `record` exists with another time or other attributes, and keeps them.
+  void AddUnchangedDirectory(const EntryRecord& record);
 
   // If true, the cluster accepts no writes or the command is interrupted: discard the lines that
   // were read.

@@ -13,12 +13,16 @@
 
 namespace ridgeway {
 
+class InputIndex;
+
 struct ImportOptions {
   std::string progress_label = "import";
   // Each has a client of its own that creates files.
   size_t thread_count = std::clamp(CountCores() / 2, 2U, 8U);
-  bool keep_going = false;  // Report each failed line and continue.
-  bool update = false;      // Change the files that exist, instead of comparing them.
+  bool keep_going = false;            // Report each failed line and continue.
+  bool update = false;                // Change the files that exist, instead of comparing them.
+  const InputIndex* input = nullptr;  // Required by `update`, which frees none of its locations.
+  bool removes_absent_attributes = false;  // With `update`.
 
   // Runs before each batch of files, on any thread. The error unavailable aborts the import.
   std::function<Status()> check_before_batch = [] { return Status(); };
@@ -36,6 +40,7 @@ struct ImportSummary {
   uint64_t existing_file_count = 0;
   uint64_t directory_count = 0;
   double elapsed_s = 0;
+  std::vector<std::string> sealed_paths;  // Of the records with a seal, which no import sets.
 };
 
 // Creates the entries of `source` and their parents. A file that exists with the record's

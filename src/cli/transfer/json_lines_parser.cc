@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "cli/json_string.h"
 #include "cli/parsing.h"
+#include "cli/transfer/attribute_fields.h"
 #include "cli/transfer/record_parser.h"
 #include "cli/transfer/unknown_field_checker.h"
 
@@ -113,6 +114,29 @@ Status AppendLocationArray(json::array array, std::vector<Location>& locations) 
   return Status();
 }
 
+// simdjson would refuse the escapes of bytes that are not UTF-8.
+Result<std::string> UnescapeKey(json::field& member) {
+  const char* const text = member.key().raw();
+  size_t size = 0;
+  while (text[size] != '"') size += text[size] == '\\' ? 2 : 1;
+  return UnescapeJsonString({text, size});
+}
+
+Status AddUserAttributeMembers(json::object object, UserAttributes& attributes) {
+  for (json::field member : object) {
+    RIDGEWAY_ASSIGN_OR_RETURN(name, UnescapeKey(member));
+    if (member.value().type() != json::json_type::string) {
+      return MakeArgumentError("the value of user attribute {} is not a string",
+                               QuoteExcerpt(name));
+    }
+    std::string buffer;
+    RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText(name, member.value(), buffer));
+    RIDGEWAY_ASSIGN_OR_RETURN(value, UnescapeJsonString(text));
+    RIDGEWAY_RETURN_IF_ERROR(AddUserAttribute(std::move(name), std::move(value), attributes));
+  }
+  return Status();
+}
+
 Status CheckEndOfDocument(json::document& document) {
   if (document.current_location().error() == simdjson::OUT_OF_BOUNDS) return Status();
   return MakeArgumentError("there is text after the JSON value; write one object on each line");
@@ -163,8 +187,19 @@ class JsonLinesParser : public RecordParser {
       RIDGEWAY_RETURN_IF_ERROR(builder.SetField(field, {}));
       return AppendLocationArray(value.get_array(), builder.StartLocationList());
     }
+    if (field == RecordField::kUserAttributes && value.type() == json::json_type::object) {
+      RIDGEWAY_RETURN_IF_ERROR(builder.SetField(field, {}));
+      return AddUserAttributeMembers(value.get_object(), builder.StartUserAttributes());
+    }
+    const bool is_numeric_mode =
+        field == RecordField::kMode && value.type() == json::json_type::number;
     std::string buffer;
     RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText(key, value, buffer));
+    if (field == RecordField::kMode && !text.empty()) {
+      RIDGEWAY_ASSIGN_OR_RETURN(mode,
+                                is_numeric_mode ? ParseDecimalMode(text) : ParseOctalMode(text));
+      return builder.SetField(field, fmt::format("0{:o}", mode));
+    }
     if (text.find('\\') == std::string_view::npos) return builder.SetField(field, text);
     RIDGEWAY_ASSIGN_OR_RETURN(bytes, UnescapeJsonString(text));
     return builder.SetField(field, bytes);
@@ -191,6 +226,19 @@ Status AppendJsonLocations(std::string_view json_text, std::vector<Location>& lo
     return CheckEndOfDocument(document);
   } catch (const simdjson::simdjson_error& error) {
     return MakeArgumentError("locations {} is not a JSON array: {}", QuoteExcerpt(json_text),
+                             error.what());
+  }
+}
+
+Status AddJsonUserAttributes(std::string_view json_text, UserAttributes& attributes) {
+  try {
+    json::parser parser;
+    const simdjson::padded_string padded_text(json_text);
+    json::document document = parser.iterate(padded_text);
+    RIDGEWAY_RETURN_IF_ERROR(AddUserAttributeMembers(document.get_object(), attributes));
+    return CheckEndOfDocument(document);
+  } catch (const simdjson::simdjson_error& error) {
+    return MakeArgumentError("user_attributes {} is not a JSON object: {}", QuoteExcerpt(json_text),
                              error.what());
   }
 }

@@ -48,4 +48,7 @@ Result<std::unique_ptr<RecordParser>> CreateCsvParser(std::string_view line,
 // Appends the locations of a JSON array: of {"server": S, "object": O}, of [S, O] or of "S:O".
 Status AppendJsonLocations(std::string_view json_text, std::vector<Location>& locations);
 
+// Adds the members of a JSON object, whose values are strings.
+Status AddJsonUserAttributes(std::string_view json_text, UserAttributes& attributes);
+
 }  // namespace ridgeway

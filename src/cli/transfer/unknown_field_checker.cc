@@ -94,7 +94,8 @@ Status UnknownFieldChecker::CheckName(std::string_view name, FieldSet declared_f
   }
   if (std::exchange(info.needs_warning, false)) {
     options_.on_warning(fmt::format(
-        "ignoring the field {}; the fields are path, type, size, mtime_ns, mtime, locations",
+        "ignoring the field {}; the fields are path, type, size, mtime_ns, mtime, locations, "
+        "mode, uid, gid, link_target, layout, stripe_bytes, user_attributes",
         QuoteExcerpt(name)));
   }
   return Status();

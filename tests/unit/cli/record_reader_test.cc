@@ -97,7 +97,7 @@ TEST(RecordReaderTest, WarnsOfFieldsThatHoldNoAttribute) {
            {R"({"owner": {"names": ["x"]}, "path": "/a"})", "\"owner\""},
            {R"({"location": null, "path": "/a", "tags": ["v2"]})", "\"tags\""},
            {"path,owner,id\n/a,user7,2\n", "\"owner\""},
-           {"path,size,locations,uid\n/a,,,1000\n", "\"uid\""},
+           {"path,size,locations,owner\n/a,,,1000\n", "\"owner\""},
            {"path,size,size_text\n/a,1024,1 KiB\n", "\"size_text\""},
            {"path,type,size\n/a,d,4096\n", "size of a directory"}}) {
     const ParsedInput input = ParseInput(text);
@@ -158,8 +158,8 @@ TEST(RecordReaderTest, RefusesALastRecordThatIsTruncatedAtAnyByte) {
 
 TEST(RecordReaderTest, IgnoresAnExtraColumnWhateverItsValues) {
   for (const char* name :
-       {"index", "Unnamed: 0", "uid", "crc32", "rack", "ctime_ns", "atime", "mime", "site",
-        "replication", "block_size", "server_side_encryption", "mode"}) {
+       {"index", "Unnamed: 0", "owner", "crc32", "rack", "ctime_ns", "atime", "mime", "site",
+        "replication", "block_size", "server_side_encryption", "group"}) {
     for (const char* value : {"0", "1700000000", "D", "12:30", "[1]"}) {
       const std::string text = fmt::format("{},path\n{},/a\n", name, value);
       EXPECT_THAT(ParseValidInput(text), ElementsAre(EntryRecord{.path = "/a"})) << text;

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "cli/transfer/record_source.h"
+
+namespace ridgeway {
+
+// No write changes the kind of an entry.
+enum class EntryKind : uint8_t { kFile, kDirectory, kSymlink };
+
+EntryKind GetEntryKind(const Entry& entry);
+EntryKind GetEntryKind(const EntryRecord& record);
+
+// What the whole input of an import has, from a pass before its first write. It takes 16 bytes for
+// each location, and 20 to 40 for each indexed path.
+class InputIndex {
+ public:
+  // Reads `source` to its end, and skips its bad lines. Indexes the paths at and below `root_path`,
+  // if there is one.
+  static InputIndex Build(RecordSource& source, std::optional<std::string_view> root_path);
+
+  // The first bad line, or the first path that the input gives two kinds.
+  const Status& status() const { return status_; }
+
+  bool has_paths() const { return !kinds_.empty(); }
+
+  // Returns those of `locations` that a record has.
+  std::vector<Location> FindLocations(std::span<const Location> locations) const;
+
+  // A directory counts if a record is below it.
+  std::optional<EntryKind> FindKind(std::string_view path) const;
+
+ private:
+  using PathDigest = std::array<uint8_t, 16>;
+
+  static PathDigest ComputeDigest(std::string_view path);
+  void AddPath(const EntryRecord& record, std::string_view root_path);
+
+  Status status_;
+  std::deque<Location> locations_;  // Sorted. A vector would need more memory while it grows.
+  absl::flat_hash_map<PathDigest, EntryKind> kinds_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "cli/transfer/input_index.h"
+#include "ridgeway/client.h"
+
+// The steps of `import --mirror` before and after its import. Both require that `input` has the
+// paths below the canonical `root_path`, and no bad line.
+namespace ridgeway {
+
+// Gives each entry below `root_path` whose kind differs from the input's another name in its
+// directory, which the input lacks. So nothing is removed before the import has succeeded.
+Status RenameConflictingEntries(Client& client, const std::string& root_path,
+                                const InputIndex& input);
+
+// Removes each entry below `root_path` that the input lacks, and adds it to `removed_count`. No
+// location that the input has becomes garbage. Stops at an entry that changes meanwhile.
+Status RemoveObsoleteEntries(Client& client, const std::string& root_path, const InputIndex& input,
+                             uint64_t& removed_count);
+
+}  // namespace ridgeway
