@@ -287,8 +287,10 @@ void AddNodeFaultOptions(Command& command, RunArguments& arguments) {
       .AddInteger<uint32_t>("--nodes", arguments.cluster.node_count,
                             "node-fault: nodes (default 3)", Presence::kOptional,
                             {3, kMaxNodesPerHost})
+      .AddInteger<uint32_t>("--threads", arguments.cluster.thread_count,
+                            "node-fault: threads of each node", Presence::kOptional, {1, 2})
       .AddFlag("--pin-nodes", arguments.cluster.pins_nodes,
-               "node-fault: bind each node to one core, from the first core up")
+               "node-fault: bind each thread of a node to one core, from the first core up")
       .AddFlag("--real-time-nodes", arguments.uses_real_time_nodes,
                "node-fault: run the nodes with a real-time policy");
 }

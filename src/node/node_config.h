@@ -59,7 +59,13 @@ struct NodeConfig {
   // packet.
   uint32_t batching_interval_us = 100;
 
-  // Binds the event loop to this core, counted from 0 among those that the process may use. That
+  // With 2, an I/O thread takes the system calls and the cryptography of a loaded node's datagrams.
+  // The default suits a node that has one core; with two, the node absorbs about twice the burst.
+  // See journal/design/io-thread.md.
+  uint32_t thread_count = 1;
+
+  // Binds the event loop to this core, counted from 0 among those that the process may use, and the
+  // I/O thread to the next. That
   // keeps the kernel from placing two loops on one core, which costs milliseconds of tail latency.
   // Off by default, because it harms where other work uses the core. See journal/batching.md.
   std::optional<uint32_t> core_index;

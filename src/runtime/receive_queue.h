@@ -34,6 +34,11 @@ class ReceiveQueue {
           return ReceiveSlice();
         }) {}
 
+  // A batch that is not full has emptied the queue, and is served whatever its delay.
+  static bool IsStale(const DatagramSource::Batch& batch) {
+    return batch.datagram_count == kBatchSize && batch.min_delay > kMaxQueueDelay;
+  }
+
   void OnReadable() { job_.Wake(); }
 
  private:
@@ -44,10 +49,8 @@ class ReceiveQueue {
 
   bool ReceiveSlice() {
     const DatagramSource::Batch batch = source_.ReadBatch(kBatchSize);
-    // A batch that is not full has emptied the queue, and is served whatever its delay.
-    const bool is_full = batch.datagram_count == kBatchSize;
-    is_full&& batch.min_delay > kMaxQueueDelay ? source_.DiscardBatch() : source_.DeliverBatch();
-    return is_full;
+    IsStale(batch) ? source_.DiscardBatch() : source_.DeliverBatch();
+    return batch.datagram_count == kBatchSize;
   }
 
   DatagramSource& source_;

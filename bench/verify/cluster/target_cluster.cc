@@ -13,6 +13,7 @@
 #include "base/address.h"
 #include "base/check.h"
 #include "bench/verify/cluster/node_metrics.h"
+#include "cli/deployment/config_files.h"
 #include "cli/deployment/node_set.h"
 #include "cli/deployment/process.h"
 #include "cli/errors.h"
@@ -130,7 +131,9 @@ Status TargetCluster::StartNode(const NodeDirectory& node) const {
 // The node inherits the group id, the cores and the scheduling policy of the calling thread.
 Status TargetCluster::ConfigureSpawningThread(const NodeDirectory& node) const {
   if (cpu_set_t cores; pins_nodes_ && sched_getaffinity(0, sizeof(cores), &cores) == 0) {
-    for (int core = CPU_SETSIZE - 1; CPU_COUNT(&cores) > std::ssize(nodes_); --core) {
+    RIDGEWAY_ASSIGN_OR_RETURN(thread_count, ReadThreadCount(node.GetConfigPath()));
+    const int64_t core_count = std::ssize(nodes_) * thread_count;
+    for (int core = CPU_SETSIZE - 1; CPU_COUNT(&cores) > core_count; --core) {
       CPU_CLR(core, &cores);
     }
     sched_setaffinity(0, sizeof(cores), &cores);

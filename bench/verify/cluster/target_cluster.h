@@ -20,8 +20,8 @@ class TargetCluster {
  public:
   // Creates the cluster if there is none, and starts the nodes that are down. With
   // `uses_private_network` no node may be running; see also PrivateNetwork::Enter. In that
-  // network, pinned nodes get only the first cores, one for each, and `uses_real_time` applies.
-  // Leaves no thread running, so the caller may fork.
+  // network, pinned nodes get only the first cores, one for each thread, and `uses_real_time`
+  // applies. Leaves no thread running, so the caller may fork.
   static Result<std::unique_ptr<TargetCluster>> Open(const LocalClusterOptions& options,
                                                      bool uses_private_network,
                                                      bool uses_real_time = false);

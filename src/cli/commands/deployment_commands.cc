@@ -92,7 +92,10 @@ Command& AddStartOptions(Command& command, Options& options) {
           "--memory-limit-mib", options.memory_limit_mib,
           "For each new node; default: an equal share of 80% of the memory", Presence::kOptional,
           kMemoryLimitRangeMib)
-      .AddFlag("--pin", options.pins_nodes, "Bind new node N to core N-1; for a dedicated host");
+      .template AddInteger<uint32_t>("--threads", options.thread_count,
+                                     "For each new node; default: 1", Presence::kOptional, {1, 2})
+      .AddFlag("--pin", options.pins_nodes,
+               "Bind each thread of a new node to a core; for a dedicated host");
 }
 
 void AddAcceptCopyFlag(Command& command, bool& accepts_copies) {
@@ -131,8 +134,9 @@ void AddHostOptions(Command command, HostOptions& options) {
   command.AddText("--directory", options.directory, "Holds the data; default: /var/lib/ridgeway")
       .AddText("--credentials", options.credentials_file, "A credentials file with the node role")
       .AddTextList("--seed", options.seeds, "The HOST:PORT of a node of the cluster")
-      .AddInteger<uint32_t>("--nodes", options.node_count, "Default: one for each core",
-                            Presence::kOptional, kNodeCountRange)
+      .AddInteger<uint32_t>("--nodes", options.node_count,
+                            "Default: the cores divided by --threads", Presence::kOptional,
+                            kNodeCountRange)
       .AddText("--listen-host", options.addresses.listen_host, "Default: every interface")
       .AddText("--advertise-host", options.addresses.advertise_host,
                "How others reach this host; default: --listen-host, or the host name")

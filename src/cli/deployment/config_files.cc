@@ -55,6 +55,7 @@ std::string FormatNodeConfig(const NodeSettings& settings) {
   insert_if_set("failure_domain", settings.failure_domain);
   insert_if_set("nodes_per_host", settings.nodes_per_host);
   insert_if_set("memory_limit_mib", settings.memory_limit_mib);
+  if (settings.thread_count != 1) table.insert("thread_count", settings.thread_count);
   if (settings.core_index) table.insert("core_index", *settings.core_index);
   return FormatToml(table);
 }
@@ -74,6 +75,11 @@ Result<uint16_t> ReadConfigPort(const std::filesystem::path& file_path, std::str
   RIDGEWAY_ASSIGN_OR_RETURN(table, ParseTomlFile(file_path));
   if (const std::optional<uint16_t> port = table[key].value<uint16_t>()) return *port;
   return MakeArgumentError("{}: {} is not a port number", QuoteText(file_path.native()), key);
+}
+
+Result<uint32_t> ReadThreadCount(const std::filesystem::path& file_path) {
+  RIDGEWAY_ASSIGN_OR_RETURN(table, ParseTomlFile(file_path));
+  return table["thread_count"].value_or(NodeSettings().thread_count);
 }
 
 }  // namespace ridgeway

@@ -22,8 +22,14 @@ struct NodeSettings {
   std::string failure_domain;
   uint32_t nodes_per_host = 0;
   uint32_t memory_limit_mib = 0;
+  uint32_t thread_count = 1;  // Left out if 1.
   std::optional<uint32_t> core_index;
 };
+
+// Returns the `core_index` with which nodes of `thread_count` threads share no core.
+inline uint32_t GetFirstCoreIndex(uint32_t node_number, uint32_t thread_count) {
+  return (node_number - 1) * thread_count;
+}
 
 // Returns "HOST:PORT", with an IPv6 address in brackets.
 std::string JoinHostAndPort(std::string_view host, uint32_t port);
@@ -35,5 +41,6 @@ std::string FormatClientConfig(const std::vector<std::string>& seeds,
 // Return the top-level `key` of the TOML file. The string is empty if the key is absent.
 Result<std::string> ReadConfigString(const std::filesystem::path& file_path, std::string_view key);
 Result<uint16_t> ReadConfigPort(const std::filesystem::path& file_path, std::string_view key);
+Result<uint32_t> ReadThreadCount(const std::filesystem::path& file_path);
 
 }  // namespace ridgeway

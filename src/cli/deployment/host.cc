@@ -26,6 +26,7 @@ NodeSettings GetNodeSettings(const HostOptions& options, const HostAddresses& ad
                              uint32_t number, uint32_t node_count) {
   const std::string& advertise_host = addresses.advertise_host;
   const uint32_t port = GetListenPort(options.base_port, number);
+  const uint32_t thread_count = options.thread_count.value_or(1);
   return {.credentials_file = std::filesystem::absolute(options.credentials_file),
           .listen_address = JoinHostAndPort(addresses.listen_host, port),
           .advertise_address = JoinHostAndPort(advertise_host, port),
@@ -36,7 +37,9 @@ NodeSettings GetNodeSettings(const HostOptions& options, const HostAddresses& ad
           .failure_domain = options.failure_domain,
           .nodes_per_host = node_count,
           .memory_limit_mib = options.memory_limit_mib,
-          .core_index = options.pins_nodes ? std::optional(number - 1) : std::nullopt};
+          .thread_count = thread_count,
+          .core_index = options.pins_nodes ? std::optional(GetFirstCoreIndex(number, thread_count))
+                                           : std::nullopt};
 }
 
 // The systemd units run as this account, and could not write into node directories of root.
@@ -58,7 +61,8 @@ bool HasNewNodeOptions(const HostOptions& options) {
          !options.addresses.listen_host.empty() || !options.addresses.advertise_host.empty() ||
          !options.failure_domain.empty() || options.base_port != defaults.base_port ||
          options.metrics_host != defaults.metrics_host || options.memory_limit_mib > 0 ||
-         options.pins_nodes || options.replica_count != defaults.replica_count;
+         options.pins_nodes || options.thread_count ||
+         options.replica_count != defaults.replica_count;
 }
 
 Status CheckNewNodeOptions(const HostOptions& options, uint32_t node_count) {
@@ -157,8 +161,10 @@ Result<NodeSet> ConfigureHost(const HostOptions& options) {
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, NodeSet::Open(options.directory));
   const size_t existing_count = nodes.ListNodes().size();
   if (HasNewNodeOptions(options)) nodes.ReportUnchangedNodes();
-  const uint32_t node_count =
-      options.node_count.value_or(existing_count == 0 ? CountCoresWithinQuota() : 0);
+  const uint32_t node_count = options.node_count.value_or(
+      existing_count == 0
+          ? std::max<uint32_t>(CountCoresWithinQuota() / options.thread_count.value_or(1), 1)
+          : 0);
   if (options.bootstrap && !nodes.IsBootstrapped()) {
     RIDGEWAY_RETURN_IF_ERROR(CheckSeedSyntax(options.seeds));
     RIDGEWAY_RETURN_IF_ERROR(

@@ -16,14 +16,15 @@ struct HostOptions {
   std::string directory = "/var/lib/ridgeway";
   std::string credentials_file;  // With the node role.
   std::vector<std::string> seeds;
-  std::optional<uint32_t> node_count;  // Default: one for each core, or the existing nodes.
+  std::optional<uint32_t> node_count;  // Default: as many as fill the cores, or the existing nodes.
   uint16_t base_port = kDefaultBasePort;
   HostAddresses addresses;
   std::string metrics_host = "127.0.0.1";
-  std::string failure_domain;     // Default: the host name.
-  uint32_t memory_limit_mib = 0;  // For each node. 0: the node's default.
-  bool pins_nodes = false;        // Binds each new node's event loop to a core of its own.
-  bool accepts_copies = false;    // See NodeSet::AcceptCopies.
+  std::string failure_domain;            // Default: the host name.
+  uint32_t memory_limit_mib = 0;         // For each node. 0: the node's default.
+  std::optional<uint32_t> thread_count;  // For each new node. Default: 1.
+  bool pins_nodes = false;               // Binds each thread of a new node to a core of its own.
+  bool accepts_copies = false;           // See NodeSet::AcceptCopies.
 
   bool bootstrap = false;                      // For the first host of a new cluster only.
   std::optional<uint32_t> initial_node_count;  // Default: `node_count`.

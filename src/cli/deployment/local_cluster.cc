@@ -93,6 +93,7 @@ Status ConfigureNodes(const NodeSet& nodes, const LocalClusterOptions& options,
   }
   RIDGEWAY_RETURN_IF_ERROR(CheckPortRange(base_port, last_number));
   const std::vector<std::string> seeds = GetSeeds(base_port, last_number);
+  const uint32_t thread_count = options.thread_count.value_or(1);
   for (uint32_t number = first_number; number <= last_number; ++number) {
     const uint32_t port = GetListenPort(base_port, number);
     RIDGEWAY_RETURN_IF_ERROR(nodes.GetNode(number).Configure(
@@ -103,7 +104,9 @@ Status ConfigureNodes(const NodeSet& nodes, const LocalClusterOptions& options,
          .failure_domain = fmt::format("local-{}", number),
          .nodes_per_host = last_number,
          .memory_limit_mib = options.memory_limit_mib,
-         .core_index = options.pins_nodes ? std::optional(number - 1) : std::nullopt}));
+         .thread_count = thread_count,
+         .core_index = options.pins_nodes ? std::optional(GetFirstCoreIndex(number, thread_count))
+                                          : std::nullopt}));
   }
   return UpdateClientConfig(nodes.path() / "client.toml", base_port, last_number);
 }
@@ -120,7 +123,7 @@ Status PrepareCluster(const NodeSet& nodes, const LocalClusterOptions& options) 
     RIDGEWAY_RETURN_IF_ERROR(
         InitializeCluster(nodes.path(), options.base_port.value_or(kDefaultBasePort), last_number));
   }
-  if (options.memory_limit_mib > 0 || options.pins_nodes ||
+  if (options.memory_limit_mib > 0 || options.pins_nodes || options.thread_count ||
       options.replica_count != LocalClusterOptions().replica_count) {
     nodes.ReportUnchangedNodes();
   }

@@ -121,6 +121,10 @@ void AddEndpointMetrics(const NodeEndpointStatistics& endpoint, MetricList& list
            "Datagrams dropped after 200 ms in an overloaded queue.");
   list.Add("rejected_datagrams_total", endpoint.rejected_datagram_count,
            "Datagrams that were malformed, unauthenticated, expired or revoked.");
+  list.Add("io_thread_datagrams_total", endpoint.offloaded_datagram_count,
+           "Datagrams that the I/O thread has received or sent.");
+  list.Add("io_thread_busy_seconds_total", ToSeconds(endpoint.io_thread_busy_time),
+           "Time that the I/O thread has spent on datagrams.");
   list.Add("handshakes_total", endpoint.handshake_count, "TLS handshakes.");
   list.Add("failed_handshakes_total", endpoint.failed_handshake_count, "Failed TLS handshakes.");
   list.Add("issued_tickets_total", endpoint.issued_ticket_count, "Tickets issued.");

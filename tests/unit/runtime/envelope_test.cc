@@ -54,10 +54,10 @@ TEST(AccessControlTest, EvictsOnlyCredentialsThatNoOriginHas) {
     tickets.push_back(node.IssueTicket(credential, 0, 8h));
   }
   const auto find_credential = [&](const IssuedTicket& issued) {
-    const auto resolved =
-        node.ResolveTicket(issued.ticket).value_or(AccessControl::ResolvedTicket());
-    EXPECT_EQ(resolved.session_key, issued.session_key);
-    return resolved.credential;
+    SessionKeyDeriver deriver;
+    deriver.SetKeys(node.ShareTicketKeys());
+    EXPECT_EQ(deriver.DeriveSessionKey(issued.ticket), issued.session_key);
+    return node.FindCredential(issued.ticket.credential_id);
   };
   EXPECT_GT(std::ranges::count(tickets, nullptr, find_credential), 950);
   node.SetRevokedSerials({0, 1});

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <memory>
 #include <set>
 #include <string>
@@ -79,8 +80,14 @@ struct TestClient final : ClientTransport::Handler {
 class LoopbackTest : public testing::Test {
  protected:
   NodeEndpointOptions MakeNodeOptions() const {
-    return {.listen_address = *Address::Parse("127.0.0.1:0"),
-            .credentials = *authority.Issue({.name = "node", .role = Role::kNode})};
+    NodeEndpointOptions options{
+        .listen_address = *Address::Parse("127.0.0.1:0"),
+        .credentials = *authority.Issue({.name = "node", .role = Role::kNode})};
+    // CTest repeats the tests of datagrams with this variable.
+    if (std::getenv("RIDGEWAY_TEST_IO_THREAD") != nullptr) {
+      options.io_thread = {.is_always_active = true};
+    }
+    return options;
   }
 
   ClientNetworkOptions MakeClientOptions() const {

@@ -135,6 +135,8 @@ BENCHMARK(MeasureBareEcho)->UseManualTime()->Iterations(5000);
 // Resolves a ticket, opens the request and seals a reply, for 25,000 clients in turn.
 void MeasureOpenAndSeal(benchmark::State& state) {
   AccessControl access_control(GenerateTicketKey());
+  SessionKeyDeriver deriver;
+  deriver.SetKeys(access_control.ShareTicketKeys());
   NonceSequence nonces(NonceSequence::Direction::kReply);
   PayloadBuffer payload{};
   PayloadBuffer output{};
@@ -148,9 +150,7 @@ void MeasureOpenAndSeal(benchmark::State& state) {
   for (size_t index = 0; state.KeepRunning(); ++index) {
     const std::string& datagram = datagrams[index % datagrams.size()];
     const auto header = ParseHeader<RequestHeader>(datagram).value_or(RequestHeader());
-    const SecretKey key = access_control.ResolveTicket(header.ticket)
-                              .value_or(AccessControl::ResolvedTicket())
-                              .session_key;
+    const SecretKey key = deriver.DeriveSessionKey(header.ticket).value_or(SecretKey());
     RIDGEWAY_CHECK(OpenDatagram(key, header, datagram, payload).has_value());
     SealDatagram(key, ReplyHeader{.nonce = nonces.GenerateNonce()}, {payload.data(), kReplyBytes},
                  output.data());

@@ -56,6 +56,10 @@ class LinuxEventLoop : public EventLoop {
   // Tells the loop that a watcher left input unread, so the next poll does not wait for a batch.
   virtual void ReportBacklog() = 0;
 
+  // Counts time that another thread spends for the running slice. The slice's job pays for it as
+  // for its own, and GetBusyTime follows the busier of the two threads.
+  virtual void ChargeOffloadedTime(Duration offloaded_time) = 0;
+
   // Makes each call of Now read the clock, for a loop whose tasks may run for any length of time.
   virtual void DisableTimeCache() = 0;
 

@@ -138,7 +138,8 @@ void StreamServer::SendTickets(const Connection& connection, uint32_t ticket_cou
   for (uint32_t index = 0; index < ticket_count; ++index) {
     IssuedTicket ticket =
         access_control_.IssueTicket(connection.credential, wall_time.count(), ticket_lifetime_);
-    ticket.address_token = access_control_.ComputeAddressToken(connection.origin.address);
+    ticket.address_token =
+        access_control_.GetTicketKeys().ComputeAddressToken(connection.origin.address);
     ticket.cluster = label_;
     AppendFixed(ticket, body);
   }

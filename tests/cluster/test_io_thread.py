@@ -1,0 +1,73 @@
+"""Nodes with two threads."""
+
+import os
+import re
+import tomllib
+from pathlib import Path
+
+from http_pages import fetch_page
+from local_cluster import wait_until
+
+
+def start_cluster(create_cluster, node_count, *options):
+    cluster = create_cluster(node_count=node_count, start=False)
+    cluster.start(*options)
+    return cluster
+
+
+def read_node_config(cluster, number):
+    return tomllib.loads((cluster.get_node_directory(number) / "node.toml").read_text())
+
+
+def find_io_thread(cluster, number):
+    tasks = Path(f"/proc/{cluster.get_node_pid(number)}/task").iterdir()
+    return next((task for task in tasks if (task / "comm").read_text() == "ridgeway-io\n"), None)
+
+
+def count_sleeps(task):
+    return int(re.search(r"^voluntary_ctxt_switches:\s+(\d+)", (task / "status").read_text(),
+                         re.MULTILINE)[1])
+
+
+def count_offloaded_datagrams(cluster):
+    page = fetch_page(cluster, "/metrics")[1]
+    return float(re.search("^ridgeway_io_thread_datagrams_total (.*)", page, re.MULTILINE)[1])
+
+
+def test_thread_serves_a_load_and_then_sleeps(create_cluster):
+    cluster = start_cluster(create_cluster, 1, "--threads", 2)
+
+    def run_load():
+        report = cluster.run_json("run", "lookup", "--entries", 5000, "--clients", 1000, "--rate",
+                                  100_000, "--duration", 1, "--processes", 2, "--timeout", 60,
+                                  program="ridgeway-bench")
+        assert (report["wrong_answers"], report["failed_requests"]) == (0, 0)
+        return count_offloaded_datagrams(cluster) > 0
+
+    wait_until(run_load, "the I/O thread takes a part of the load", timeout_s=120)
+    thread = find_io_thread(cluster, 1)
+
+    def is_asleep():
+        sleep_count = count_sleeps(thread)
+        cluster.run("lookup", "/")
+        return count_sleeps(thread) == sleep_count
+
+    wait_until(is_asleep, "a single lookup does not wake the I/O thread")
+
+
+def test_pinned_threads_share_no_core(create_cluster):
+    cluster = start_cluster(create_cluster, 2, "--threads", 2, "--pin")
+    cores = sorted(os.sched_getaffinity(0))
+    for number, core_index in ((1, 0), (2, 2)):
+        assert read_node_config(cluster, number)["core_index"] == core_index
+        thread_ids = cluster.get_node_pid(number), int(find_io_thread(cluster, number).name)
+        assert [os.sched_getaffinity(thread_id) for thread_id in thread_ids] == [
+            {cores[(core_index + offset) % len(cores)]} for offset in (0, 1)]
+
+
+def test_node_with_one_thread_has_no_io_thread(create_cluster):
+    cluster = start_cluster(create_cluster, 1, "--threads", 1)
+    assert "thread_count" not in read_node_config(cluster, 1)  # Release 0.2.0 would refuse it.
+    assert find_io_thread(cluster, 1) is None
+    cluster.run("cluster", "start", "--directory", cluster.directory, "--threads", 3,
+                expected_status=2)
