@@ -22,6 +22,9 @@ struct ClientOrigin {
   std::array<uint8_t, 64> session{};            // Private to the ClientPort.
   std::shared_ptr<const void> principal_owner;  // Null if the ClientPort never frees `principal`.
   uint8_t feature_version = kOldestFeatureVersion;  // The newest that the client supports.
+  // Another credential floods the frame's queue, and this frame has not waited there. So its delay
+  // says nothing about the overload, and its sender need not slow down. See FloodDetector.
+  bool bypasses_flood = false;
 
   // The version to pass to another node with a frame. That node may know none above the cluster's.
   uint8_t GetForwardedVersion(uint32_t cluster_version) const {

@@ -1,9 +1,14 @@
 #pragma once
 
+#include <span>
+
 #include "runtime/event_loop.h"
 #include "runtime/queue_class.h"
 
 namespace ridgeway {
+
+// Tells the senders of datagrams apart: the first bytes of the ticket's credential id.
+using CredentialKey = uint32_t;
 
 // A queue of request datagrams in the kernel, or in the simulator's model of it.
 class DatagramSource {
@@ -11,6 +16,7 @@ class DatagramSource {
   struct Batch {
     size_t datagram_count = 0;
     Duration min_delay{};  // How long the newest datagram has waited in the queue.
+    std::span<const CredentialKey> credential_keys;  // Of the authentic datagrams.
   };
 
   virtual ~DatagramSource() = default;

@@ -249,11 +249,12 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
   const bool is_overdue = (ByteReader(frame.substr(1)).ReadVarint() & kRequestIdOverdueFlag) != 0;
   if (is_overdue && IsWrite(operation)) {
     components.admission.ObserveOverdueWrite(now);
-  } else {
+  } else if (!origin.bypasses_flood) {
     components.admission.ObserveFrame(frame, now, delay);
   }
-  components.load.ObserveFrame(origin, frame,
-                               components.admission.GetQueue(operation).GetOfferedRatio());
+  components.load.ObserveFrame(
+      origin, frame,
+      origin.bypasses_flood ? 1 : components.admission.GetQueue(operation).GetOfferedRatio());
   if (components.leader && IsWrite(operation) && delay > kWriteTimeoutSlack / 2) {
     components.leader->writes.handover().OnWriteDelayed();
   }

@@ -121,6 +121,8 @@ void AddEndpointMetrics(const NodeEndpointStatistics& endpoint, MetricList& list
            "Datagrams dropped after 200 ms in an overloaded queue.");
   list.Add("rejected_datagrams_total", endpoint.rejected_datagram_count,
            "Datagrams that were malformed, unauthenticated, expired or revoked.");
+  list.Add("flood_bypass_datagrams_total", endpoint.bypassing_datagram_count,
+           "Datagrams that did not wait behind the flood of another credential.");
   list.Add("io_thread_datagrams_total", endpoint.offloaded_datagram_count,
            "Datagrams that the I/O thread has received or sent.");
   list.Add("io_thread_busy_seconds_total", ToSeconds(endpoint.io_thread_busy_time),

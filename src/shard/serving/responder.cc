@@ -54,7 +54,7 @@ bool Responder::RecordCorrection(const RouteHint& hint, EntryId directory_id,
 
 void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, Reply reply,
                             const Partition* partition, std::string& output, bool limits_sender) {
-  admission_.SetSendInterval(request.operation, reply, limits_sender);
+  admission_.SetSendInterval(request.operation, reply, limits_sender && !origin.bypasses_flood);
   if (reply.error == ErrorCode::kQuotaExceeded) ++context_.metrics.quota_refusal_count;
   if (reply.disposition == Disposition::kOverloaded) {
     if (reply.error != ErrorCode::kUnavailable) ++context_.metrics.shed_count;

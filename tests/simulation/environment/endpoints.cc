@@ -16,6 +16,10 @@ void ChargeMessage(Process& process, Duration CpuCosts::*fixed_cost, size_t byte
   process.GetLoop().ChargeCpuTime(costs.*fixed_cost + costs.byte * static_cast<int64_t>(bytes));
 }
 
+CredentialKey GetCredentialKey(const ClientOrigin& origin) {
+  return static_cast<CredentialKey>(std::hash<std::string>()(origin.principal->name));
+}
+
 // Schedules `deliver` for each copy of `message` that arrives.
 template <typename Callback>
 void Transmit(Process& sender, const Message& message, TimePoint* connection_time,
@@ -140,7 +144,13 @@ void SimulatedClientPort::Receive(GroupId destination, const ClientOrigin& origi
     }
     return stream_job_->Wake();
   }
-  Queue& queue = queues_.try_emplace({destination, queue_class}, *this, destination, queue_class)
+  FloodDetector& detector = detectors_[{destination, queue_class}];
+  const bool bypasses_flood = detector.HasFlood() && !detector.IsFlooding(GetCredentialKey(origin));
+  const auto lane = bypasses_flood ? FloodDetector::Lane::kBypass : FloodDetector::Lane::kMain;
+  received.origin.bypasses_flood = bypasses_flood;
+  Queue& queue = queues_
+                     .try_emplace({destination, queue_class, lane}, *this, destination, queue_class,
+                                  detector, lane)
                      .first->second;
   if (queue.frames.size() == kMaxQueuedDatagramCount) return;
   queue.frames.push_back(std::move(received));
@@ -165,13 +175,27 @@ void SimulatedClientPort::Deliver(const Frame& frame) {
 }
 
 SimulatedClientPort::Queue::Queue(SimulatedClientPort& owner, GroupId destination,
-                                  QueueClass queue_class)
-    : port(owner), reader(owner.process_.GetLoop(), *this, destination, queue_class) {}
+                                  QueueClass queue_class, FloodDetector& flood_detector,
+                                  FloodDetector::Lane queue_lane)
+    : port(owner),
+      detector(flood_detector),
+      lane(queue_lane),
+      reader(owner.process_.GetLoop(), *this, destination, queue_class) {}
 
 DatagramSource::Batch SimulatedClientPort::Queue::ReadBatch(size_t max_count) {
   batch_size = std::min(max_count, frames.size());
   if (batch_size == 0) return {};
-  return {batch_size, port.process_.GetLoop().Now() - frames[batch_size - 1].arrival};
+  const TimePoint now = port.process_.GetLoop().Now();
+  Batch batch{batch_size, now - frames[batch_size - 1].arrival};
+  if (!ReceiveQueue::IsStale(batch)) {
+    credential_keys.resize(batch_size);
+    for (size_t index = 0; index < batch_size; ++index) {
+      credential_keys[index] = GetCredentialKey(frames[index].origin);
+    }
+    batch.credential_keys = credential_keys;
+  }
+  detector.ObserveBatch(now, lane, batch);
+  return batch;
 }
 
 void SimulatedClientPort::Queue::DeliverBatch() {

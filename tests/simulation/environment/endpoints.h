@@ -6,10 +6,12 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "runtime/client_port.h"
 #include "runtime/client_transport.h"
+#include "runtime/flood_detector.h"
 #include "runtime/peer_network.h"
 #include "runtime/receive_queue.h"
 
@@ -71,13 +73,17 @@ class SimulatedClientPort final : public ClientPort {
   };
 
   struct Queue final : DatagramSource {
-    Queue(SimulatedClientPort& owner, GroupId destination, QueueClass queue_class);
+    Queue(SimulatedClientPort& owner, GroupId destination, QueueClass queue_class,
+          FloodDetector& flood_detector, FloodDetector::Lane queue_lane);
     Batch ReadBatch(size_t max_count) override;
     void DeliverBatch() override;
     void DiscardBatch() override { frames.erase(frames.begin(), frames.begin() + batch_size); }
 
     SimulatedClientPort& port;
-    std::deque<Frame> frames;  // The batch comes first.
+    FloodDetector& detector;
+    const FloodDetector::Lane lane;
+    std::vector<CredentialKey> credential_keys;  // Of the batch.
+    std::deque<Frame> frames;                    // The batch comes first.
     size_t batch_size = 0;
     ReceiveQueue reader;
   };
@@ -88,7 +94,8 @@ class SimulatedClientPort final : public ClientPort {
   Process& process_;
   bool is_congested_ = false;
   Handler* handler_ = nullptr;
-  std::map<std::pair<GroupId, QueueClass>, Queue> queues_;
+  std::map<std::pair<GroupId, QueueClass>, FloodDetector> detectors_;
+  std::map<std::tuple<GroupId, QueueClass, FloodDetector::Lane>, Queue> queues_;
   std::map<uint64_t, std::vector<Frame>> unread_stream_frames_;  // By connection id.
   std::deque<uint64_t> readable_connection_ids_;
   std::optional<Job> stream_job_;

@@ -28,14 +28,16 @@ class TcpTransport final : public ClientTransport {
 
 }  // namespace
 
-OpenLoopLoad::OpenLoopLoad(Scenario& scenario, size_t client_count, bool uses_tcp)
+OpenLoopLoad::OpenLoopLoad(Scenario& scenario, size_t client_count, bool uses_tcp,
+                           const std::string& credential_name)
     : simulator_(scenario.simulator()), machine_(simulator_.AddMachine()) {
   Process& process = machine_.Start();
   const auto look_up_root = [](AsyncClient& client, const Completion& done) {
     client.Lookup("/", {}, [done](const auto& entry) { done(entry.ok()); });
   };
   while (clients_.size() < client_count) {
-    std::unique_ptr<ClientTransport> transport = process.CreateClientTransport();
+    std::unique_ptr<ClientTransport> transport =
+        process.CreateClientTransport({credential_name, Role::kAdmin});
     if (uses_tcp) transport = std::make_unique<TcpTransport>(std::move(transport));
     clients_.push_back(&process.Adopt(CreateAsyncClient(process.GetLoop(), std::move(transport),
                                                         {scenario.cluster().GetAddresses()}, {})));

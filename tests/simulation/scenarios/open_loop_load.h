@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <string>
 #include <vector>
 
 #include "simulation/scenarios/scenario.h"
@@ -24,7 +25,8 @@ class OpenLoopLoad {
   };
 
   // Runs the simulator until every client has its routes.
-  OpenLoopLoad(Scenario& scenario, size_t client_count, bool uses_tcp = false);
+  OpenLoopLoad(Scenario& scenario, size_t client_count, bool uses_tcp = false,
+               const std::string& credential_name = "admin");
   ~OpenLoopLoad() { machine_.Kill(); }
 
   const Address& address() const { return machine_.GetAddress(); }

@@ -17,7 +17,7 @@ struct CountingReceiver final : DatagramQueues::Receiver {
     datagram_count += batch.Receive(socket);
     return {};
   }
-  void DeliverBatch() override {}
+  void DeliverBatch(bool /*bypasses_flood*/) override {}
   void DiscardBatch() override {}
 
   ReceiveBatch batch{1, sizeof(RequestHeader)};

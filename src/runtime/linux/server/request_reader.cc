@@ -26,6 +26,7 @@ void RequestReader::ReadBatch(const Descriptor& socket, RequestBatch& batch) {
     // After the receive, so that the keys include that of any ticket which this node has issued.
     deriver_.SetKeys(access_control_.ShareTicketKeys());
     for (size_t index = 0; index < count; ++index) OpenRequest(index, batch);
+    batch.summary.credential_keys = {batch.credential_keys.data(), batch.requests.size()};
   }
   batch.io_time = std::chrono::steady_clock::now() - start_time;
 }
@@ -50,6 +51,8 @@ void RequestReader::OpenRequest(size_t index, RequestBatch& batch) {
   const AddressToken token = deriver_.GetKeys().ComputeAddressToken(source);
   const bool has_token = std::ranges::count(header->address_tokens, token) > 0;
   batch.used_bytes += payload->size();
+  std::memcpy(&batch.credential_keys[batch.requests.size()], header->ticket.credential_id.data(),
+              sizeof(CredentialKey));
   batch.requests.push_back({.arrival = GetArrivalTime(index),
                             .payload = *payload,
                             .context = {.session_key = client_key,

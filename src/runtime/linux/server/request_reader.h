@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -33,6 +34,7 @@ struct RequestBatch {
   Duration io_time{};  // For receiving and decrypting it.
   // Without the datagrams that failed authentication. Empty if ReceiveQueue::IsStale(summary).
   std::vector<OpenedRequest> requests;
+  std::array<CredentialKey, ReceiveQueue::kBatchSize> credential_keys{};
   size_t used_bytes = 0;
   std::unique_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(kBufferBytes);
 };

@@ -1,0 +1,60 @@
+#include <fmt/format.h>
+
+#include "simulation/scenarios/open_loop_load.h"
+
+// One team's flood of a shard at most doubles the latency of another team on that shard.
+namespace ridgeway::simulation {
+namespace {
+
+class CredentialFairnessTest : public testing::Test {
+ protected:
+  static constexpr Duration kStep = 100us;
+  static constexpr double kVictimRate = 4000;
+
+  CredentialFairnessTest() {
+    for (const std::string team : {"/flood", "/victim"}) {
+      test_.MkdirOnShard(team, kFirstShard);
+      test_.Create(team + "/file");
+    }
+    test_.simulator().GetNetwork().GetConditions() = {100us, 300us};
+  }
+
+  static OpenLoopLoad::RequestStarter CreateLookupStarter(const std::string& path) {
+    return [path](AsyncClient& client, const auto& done) {
+      client.Lookup(path, {}, [done](const auto& entry) { done(entry.ok()); });
+    };
+  }
+
+  // Returns the summary of the last 300 of 500 ms, in which `run_step` is called every kStep.
+  OpenLoopLoad::Summary MeasureVictim(absl::FunctionRef<void()> run_step) {
+    OpenLoopLoad victim(test_, 20, /*uses_tcp=*/false, "victim");
+    const OpenLoopLoad::RequestStarter look_up = CreateLookupStarter("/victim/file");
+    const TimePoint start_time = test_.simulator().Now();
+    while (test_.simulator().Now() < start_time + 500ms) {
+      run_step();
+      victim.OfferRequests(look_up, kVictimRate, kStep);
+    }
+    return victim.Summarize(start_time + 200ms);
+  }
+
+  // The shard does not count as hot, so the flood stays with its replicas.
+  Scenario test_{1, [](size_t, NodeOptions& options) { options.hot_read_rate = 1e9; }};
+};
+
+TEST_F(CredentialFairnessTest, FloodOfLookupsAtMostDoublesTheP99OfAnotherCredential) {
+  const OpenLoopLoad::Summary quiet = MeasureVictim([] {});
+  OpenLoopLoad flood(test_, 2000, /*uses_tcp=*/false, "flood");
+  const OpenLoopLoad::RequestStarter look_up = CreateLookupStarter("/flood/file");
+  const TimePoint start_time = test_.simulator().Now();
+  const OpenLoopLoad::Summary busy =
+      MeasureVictim([&] { flood.OfferRequests(look_up, 1'500'000, kStep); });
+  const OpenLoopLoad::Summary flooding = flood.Summarize(start_time + 200ms);
+  fmt::print("p99 in ms: {} quiet, {} beside the flood, {} in it\n", quiet.p99_ms, busy.p99_ms,
+             flooding.p99_ms);
+  ASSERT_GT(flooding.p99_ms, 10 * quiet.p99_ms);
+  EXPECT_EQ(busy.failed_count + flooding.failed_count, 0U);
+  EXPECT_LT(busy.p99_ms, 2 * quiet.p99_ms);
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation
