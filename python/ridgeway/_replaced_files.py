@@ -7,9 +7,8 @@ import errno
 import posixpath
 import secrets
 
-from fsspec.spec import AbstractBufferedFile
-
 from ridgeway import Client, Entry
+from ridgeway._appends import read_blocks
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._new_object import NewObject
@@ -24,11 +23,9 @@ def preserve_file(client: Client, store: ObjectStore, path: str, contents: Conte
 
     The copy has its own object, because the replacement passes the old ones to the garbage queue.
     """
-    block_bytes = AbstractBufferedFile.DEFAULT_BLOCK_SIZE
     copy = NewObject(store)
     try:
-        for offset in range(0, contents.entry.size, block_bytes):
-            copy.write(contents.read_range(offset, offset + block_bytes))
+        copy.writelines(read_blocks(contents.read_range, 0, contents.entry.size))
         copy.complete_object()
     except BaseException:
         copy.delete_object()

@@ -19,9 +19,10 @@ import fsspec.asyn
 from fsspec.compression import compr
 from fsspec.core import OpenFile
 from fsspec.implementations.zip import ZipFileSystem
-from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
+from fsspec.spec import AbstractFileSystem
 
-from ridgeway import Entry, Location
+from ridgeway import Entry, Location, VersionMismatchError
+from ridgeway._appends import KeptPrefix, RangeReader, find_kept_prefix, read_blocks
 from ridgeway._call_stack import (find_wrapper_exception, is_below_finalizer,
                                   is_called_by_encoder_close, is_called_by_failed_wrapper_block,
                                   is_called_by_finalizer, is_called_by_open_file_block,
@@ -110,6 +111,8 @@ class FileWriter(io.BufferedIOBase):
         self.written_bytes = 0
         self._appended_version: int | None = None
         self._copied_bytes = 0  # The prefix of the object that is a copy of `_appended_version`.
+        self._kept = KeptPrefix([], 0)  # What precedes the object in the file.
+        self._read_kept_range: RangeReader | None = None
         self._is_finished = True  # Committed, discarded or not yet open.
         self._error: BaseException | None = None
         self._failed_block_count = len(list_block_exceptions())
@@ -250,15 +253,21 @@ class FileWriter(io.BufferedIOBase):
         if self._has_one_member and not has_block_failed:
             close_archive()
 
+    def append_to(self, contents: Contents) -> None:
+        """Acts as `copy_from`, but the file keeps its objects where that is possible."""
+        with self._discard_on_error():
+            self._kept = find_kept_prefix(self.fs.object_store, contents.entry)
+        self._read_kept_range = contents.read_range
+        self.written_bytes = self._kept.size
+        self.copy_from(contents)
+
     def copy_from(self, contents: Contents) -> None:
         """Except in mode "w", the commit then fails if the file has changed since `contents`."""
-        block_bytes = AbstractBufferedFile.DEFAULT_BLOCK_SIZE
         with self._discard_on_error():
-            for offset in range(0, contents.entry.size, block_bytes):
-                self.write(contents.read_range(offset, offset + block_bytes))
+            self.writelines(read_blocks(contents.read_range, self._kept.size, contents.entry.size))
         if "w" not in self.mode:
             self._appended_version = contents.entry.version
-            self._copied_bytes = contents.entry.size
+            self._copied_bytes = contents.entry.size - self._kept.size
 
     def can_start_compression(self) -> bool:
         return self._output is self._object
@@ -413,21 +422,53 @@ class FileWriter(io.BufferedIOBase):
         version = self._get_expected_version()
         if self.is_unclosed:
             return self._store_unclosed_entry(locations, version)
-        if version is not None:
-            return self.fs.client.update(self.path, self._object.tell(), locations,
-                                         if_version=version)
-        return self._create_entry(self.path, locations, replace="w" in self.mode)
+        if version is None:
+            return self._create_entry(self.path, locations, replace="w" in self.mode)
+        all_locations = self._kept.locations + locations
+        layout = "concatenation" if len(all_locations) > 1 else None
+        try:
+            return self.fs.client.update(self.path, self._kept.size + self._object.tell(),
+                                         all_locations, if_version=version, layout=layout)
+        except VersionMismatchError as error:
+            if not (layout and is_refusal(error)
+                    and self.fs.client.lookup(self.path).version == version):
+                raise
+        self._copy_kept_prefix(locations)  # A cluster below feature version 6 stores no layout.
+        return self._store_entry(locations)
+
+    def _copy_kept_prefix(self, locations: list[Location]) -> None:
+        """Replaces the object, and the items of `locations`, with one that has the whole file."""
+        if not self._kept.locations:
+            return
+        assert self._read_kept_range is not None
+        whole = NewObject(self.fs.object_store)
+        try:
+            whole.writelines(read_blocks(self._read_kept_range, 0, self._kept.size))
+            whole.writelines(self._read_own_blocks(locations, 0))
+            whole.complete_object()
+        except BaseException:
+            whole.delete_object()
+            raise
+        self._object.locations = list(locations)
+        locations[:], whole.locations = whole.locations, []
+        self._object.delete_object()
+        self._object = whole
+        self._copied_bytes += self._kept.size
+        self._kept = KeptPrefix([], 0)
 
     def _create_entry(self, path: str, locations: list[Location], replace: bool = False) -> Entry:
         client = self.fs.client
-        size = self._object.tell()
+        former = self.order.file.entry if replace else None
+        inherited = {name: getattr(former, name, None) for name in ("mode", "uid", "gid")}
+        create = functools.partial(client.create, path, self._object.tell(), locations,
+                                   replace=replace, **inherited)
         try:
-            return client.create(path, size, locations, replace=replace)
+            return create()
         except FileNotFoundError as error:
             if not is_refusal(error):
                 raise
             client.mkdir(posixpath.dirname(path), parents=True, exist_ok=True)
-            return client.create(path, size, locations, replace=replace)
+            return create()
 
     def _store_unclosed_entry(self, locations: list[Location], version: int | None) -> Entry:
         """Replaces only contents that this process knows, and that it has preserved."""
@@ -435,6 +476,7 @@ class FileWriter(io.BufferedIOBase):
         merged = NewObject(self.fs.object_store)
         is_entry_sent = False
         try:
+            self._copy_kept_prefix(locations)
             contents = self.fs._get_contents(path) if self.fs.exists(path) else None
             self._check_replaceable(contents and contents.entry, version)
             if contents is None:
@@ -473,22 +515,21 @@ class FileWriter(io.BufferedIOBase):
                 or ("r" in self.mode and version != (entry and entry.version))):
             raise OSError(errno.ESTALE, "the file has changed since it was opened", self.path)
 
-    def _read_merged_blocks(self, contents: Contents, locations: list[Location]) -> Iterator[bytes]:
-        """Yields the bytes of earlier writers (in mode "a"), of this one, and of later appends."""
+    def _read_own_blocks(self, locations: list[Location], first_offset: int) -> Iterator[bytes]:
         def read_object_range(start: int, end: int) -> bytes:
             data = self.fs.object_store.read_range(locations[0], start, end)
             if len(data) != end - start:
                 raise OSError(errno.EIO, f"the object {locations[0]} is truncated", self.path)
             return data
 
-        block_bytes = AbstractBufferedFile.DEFAULT_BLOCK_SIZE
+        return read_blocks(read_object_range, first_offset, self._object.tell())
+
+    def _read_merged_blocks(self, contents: Contents, locations: list[Location]) -> Iterator[bytes]:
+        """Yields the bytes of earlier writers (in mode "a"), of this one, and of later appends."""
         append_offset = contents.entry.size - self.order.appended_bytes
-        for read_range, start, end in (
-                (contents.read_range, 0, append_offset if "a" in self.mode else 0),
-                (read_object_range, self._copied_bytes, self._object.tell()),
-                (contents.read_range, append_offset, contents.entry.size)):
-            for offset in range(start, end, block_bytes):
-                yield read_range(offset, min(offset + block_bytes, end))
+        yield from read_blocks(contents.read_range, 0, append_offset if "a" in self.mode else 0)
+        yield from self._read_own_blocks(locations, self._copied_bytes)
+        yield from read_blocks(contents.read_range, append_offset, contents.entry.size)
 
     def _store_sibling(self, path: str, locations: list[Location]) -> str:
         """Returns a description of where the bytes are."""

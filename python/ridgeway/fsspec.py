@@ -488,7 +488,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         contents = self._get_contents(path) if mode == "ab" and self.exists(path) else None
         writer = FileWriter(self, store, path, mode, autocommit and pending_files is None)
         if contents is not None:
-            writer.copy_from(contents)
+            writer.append_to(contents)
         if pending_files is not None:
             pending_files.add_file(writer)
         return writer

@@ -8,6 +8,7 @@ import errno
 import io
 import os
 import posixpath
+import re
 import secrets
 import sys
 from collections.abc import Sequence
@@ -46,7 +47,7 @@ class ObjectStore(Protocol):
         """Returns the bytes from offset `start` to before `end`."""
 
     def get_size(self, location: Location) -> int:
-        """Is called only for a file that has several locations."""
+        """Is called only for an append, and for a file that has several locations."""
 
     def create_object(self) -> tuple[Location, ObjectWriter]:
         """Starts an object at a location that no other object has or had."""
@@ -56,18 +57,18 @@ class ObjectStore(Protocol):
 
 
 class _SyncingWriter:
-    """Writes a new local file, and syncs it and the directories that lead to it."""
+    """Writes a local file at `staging_path`, and moves it to `path` durably."""
 
     # The ancestors of any other directory may be unsynced, if another writer has just created it.
     _durable_directories: set[Path] = set()
 
-    def __init__(self, path: str) -> None:
+    def __init__(self, path: str, staging_path: str) -> None:
+        self._path = os.path.abspath(path)
+        self._staging_path = os.path.abspath(staging_path)
         self._directory = Path(path).parent.resolve()
-        if not self._directory.is_dir():
-            self._durable_directories.discard(self._directory)
-            os.makedirs(self._directory, exist_ok=True)
+        os.makedirs(os.path.dirname(staging_path), exist_ok=True)
         # A forked child would write buffered bytes again. An exiting interpreter has no `open`.
-        self._file = io.FileIO(path, "xb")
+        self._file = io.FileIO(staging_path, "xb")
 
     def write(self, data: bytes) -> None:
         remainder = memoryview(data)
@@ -75,8 +76,17 @@ class _SyncingWriter:
             remainder = remainder[self._file.write(remainder):]
 
     def close(self) -> None:
-        with self._file:
-            os.fsync(self._file.fileno())
+        try:
+            with self._file:
+                os.fsync(self._file.fileno())
+            if not self._directory.is_dir():
+                self._durable_directories.discard(self._directory)
+                os.makedirs(self._directory, exist_ok=True)
+            os.rename(self._staging_path, self._path)
+        except BaseException:
+            with contextlib.suppress(OSError):
+                os.remove(self._staging_path)
+            raise
         _sync_directory(self._directory)
         if self._directory not in self._durable_directories:
             for ancestor in self._directory.parents:
@@ -157,6 +167,12 @@ class FsspecObjectStore:
         server, object_id = location
         return self._path_format.format(server=server, object=object_id, group=object_id % 4096)
 
+    def _get_staging_path(self, location: Location) -> str:
+        """It is in the deepest directory that does not depend on the object's id."""
+        prefix = re.split(r"\{(?:object|group)", self._path_format)[0]
+        directory = posixpath.dirname(prefix).format(server=location.server)
+        return posixpath.join(directory, ".staging", str(location.object))
+
     def read_range(self, location: Location, start: int, end: int) -> bytes:
         path = self._get_path(location)
         if start == 0 and isinstance(self._file_system, ArrowFSWrapper):  # Its cat_file would fail.
@@ -175,7 +191,9 @@ class FsspecObjectStore:
             if not self._file_system.exists(path):
                 break
         if local_path := _find_local_path(self._file_system, path):
-            return location, _SyncingWriter(local_path)
+            staging_path = _find_local_path(self._file_system, self._get_staging_path(location))
+            assert staging_path is not None
+            return location, _SyncingWriter(local_path, staging_path)
         self._file_system.makedirs(posixpath.dirname(path), exist_ok=True)
         return location, self._file_system.open(path, "wb", autocommit=True)
 
