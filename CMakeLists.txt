@@ -13,7 +13,7 @@ include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
 # Each directory depends only on those before it.
-foreach(directory base protocol runtime storage raft routing namespace shard controller node recovery client cli)
+foreach(directory base protocol runtime storage raft routing namespace shard controller node recovery client mount cli)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(bench)

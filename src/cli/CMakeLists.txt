@@ -4,7 +4,7 @@ find_package(simdjson REQUIRED)
 find_package(tomlplusplus REQUIRED)
 find_library(CSV_LIBRARY csv REQUIRED)
 
-ridgeway_add_library(cli ridgeway_client ridgeway_recovery ridgeway_storage CLI11::CLI11
+ridgeway_add_library(cli ridgeway_client ridgeway_mount_fuse ridgeway_recovery ridgeway_storage CLI11::CLI11
   nlohmann_json::nlohmann_json simdjson::simdjson tomlplusplus::tomlplusplus
   ${CSV_LIBRARY} PkgConfig::zstd)
 set_source_files_properties(command.cc PROPERTIES

@@ -49,7 +49,7 @@ def prefix(package_path):
 
 def test_package_declares_its_shared_libraries(package_path):
     dependencies = run_command("dpkg-deb", "--field", package_path, "Depends")
-    for package in ("libssl3", "libprotobuf", "libcsv3", "libsimdjson"):
+    for package in ("libssl3", "libprotobuf", "libcsv3", "libsimdjson", "libfuse3", " fuse3"):
         assert package in dependencies
     assert "-dev" not in dependencies
 
@@ -83,7 +83,7 @@ def test_package_raises_but_never_lowers_socket_buffer_limits(prefix, tmp_path):
 def test_library_exports_only_the_public_api(prefix):
     library_path, = prefix.glob("lib/**/libridgeway.so")
     symbols = run_command("nm", "--dynamic", "--defined-only", "--demangle", "-j", library_path)
-    assert all(symbol.startswith("ridgeway::") for symbol in symbols.splitlines())
+    assert all(symbol.startswith(("ridgeway::", "ridgeway_")) for symbol in symbols.splitlines())
     assert "ridgeway::ClientCore::" not in symbols
 
 
@@ -101,6 +101,39 @@ def test_installed_programs_and_library_run_a_cluster(prefix, create_cluster, tm
     shutil.copytree(Path(__file__).parent / "installed_client", tmp_path / "source")
     build_project(tmp_path, prefix)
     assert run_command(tmp_path / "build" / "installed_client", cluster.config_path, "") == "42\n"
+
+
+def get_library_flags(prefix, *options):
+    path, = prefix.glob("lib/**/ridgeway.pc")
+    return run_command("pkg-config", *options, path).split()
+
+
+@pytest.mark.parametrize("source_name", ["main.c", "manual.c", "main.rs"])
+def test_c_interface(prefix, cluster, directory, tmp_path, source_name):
+    source_path = Path(__file__).parent / "installed_client" / source_name
+    if source_name == "manual.c":
+        source_path = tmp_path / source_name
+        source_path.write_text(*Page("docs/c-interface.md").get_code("c"))
+    if source_path.suffix == ".c":
+        run_command("cc", "-std=c11", "-Wall", "-Wextra", "-Wpedantic", "-Werror",
+                    "-fsanitize=address", source_path, "-o", tmp_path / "program",
+                    *get_library_flags(prefix, "--cflags", "--libs"))
+    elif shutil.which("rustc"):
+        run_command("rustc", "--edition=2021", source_path, "-o", tmp_path / "program",
+                    *get_library_flags(prefix, "--libs"))
+    else:
+        pytest.skip("rustc is not installed")
+    library_directory, = get_library_flags(prefix, "--variable=libdir")
+    output = run_command(tmp_path / "program", cluster.config_path, f"{directory}/file",
+                         env=os.environ | {"LD_LIBRARY_PATH": library_directory})
+    assert output == "17:991\n"
+    assert ridgeway.Client(cluster.config_path).lookup(f"{directory}/file").size == 5
+
+
+def test_installed_mount_helper_runs_the_installed_program(prefix, tmp_path):
+    result = subprocess.run([prefix / "sbin" / "mount.ridgeway", tmp_path / "missing.toml",
+                             tmp_path, "-o", "rw,file_ttl=1"], capture_output=True, text=True)
+    assert result.returncode == 32 and "missing.toml" in result.stderr
 
 
 def build_earlier_package(directory):

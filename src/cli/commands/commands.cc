@@ -6,8 +6,8 @@ Program DescribeRidgewayProgram() {
   return {"ridgeway",
           "Ridgeway: a replicated metadata service.",
           {AddEntryCommands, AddScanCommands, AddImportCommand, AddBackupCommands, AddTrashCommands,
-           AddGarbageCommands, AddQuotaCommands, AddSealCommands, AddStatusCommand, AddTopCommand,
-           AddAdminCommands, AddCredentialCommands, AddDeploymentCommands}};
+           AddGarbageCommands, AddQuotaCommands, AddSealCommands, AddMountCommand, AddStatusCommand,
+           AddTopCommand, AddAdminCommands, AddCredentialCommands, AddDeploymentCommands}};
 }
 
 }  // namespace ridgeway

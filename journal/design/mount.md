@@ -1,0 +1,61 @@
+# The mount
+
+Training code calls `open()`. `LD_PRELOAD` misses static programs, and NFS needs lookups by id, which the service lacks. So the mount is a FUSE daemon.
+
+## Threads
+
+| Option | Result |
+| --- | --- |
+| libfuse's threads, each with a blocking client | One thread for each call in progress, and a lock around every node |
+| libfuse's threads post to the client's loop | Two more wake-ups for each `stat` |
+| **The client's event loop reads `/dev/fuse` itself** | Chosen. A lookup crosses no thread, and concurrent lookups share datagrams. Only the object store's calls go to workers |
+
+The operations are C++20 coroutines, since a publication has five steps and a retry loop. GCC 12 destroys some temporaries of a `co_await` expression twice, so
+lambdas there capture only by reference. The logic sees an `EventLoop`, an `AsyncClient` and an `ObjectStore`, and so runs in the simulator without FUSE.
+
+## What an inode is
+
+A file's name is never cached, so each `stat` or `open` is one lookup. The first design gave each *version* an inode. But then another host's `chmod` or `touch`
+drops the page cache and the local locks. So an inode stands for an id with its size, locations and layout, and a lookup's reply updates the rest.
+The kernel's pages therefore need no invalidation, and a reader keeps its version for free. A directory's inode stands for its path.
+
+The kernel revalidates a name without a lock, which gives two races:
+
+- A lookup's reply can be older or newer than this mount's own publication. Taking it would give the writer's file a second inode, without the unpublished bytes.
+  Comparing versions fails after a recovery, which can lower them. Instead, a reply that overlaps a local change and differs from the node is requested again under the node's lock.
+- A call below a directory can use its former path while this mount renames it. So each call pins its ancestors, and a directory's rename waits for the pins. One global lock
+  would let a rename on an unavailable shard stop the whole mount.
+
+## Writes
+
+`close` and `fsync` publish with one conditional update. Any failure is final for that inode: its pages belong to no version, and after an unknown outcome a retry could
+publish an object that the garbage queue already has. The mount deletes an object only after a refusal.
+
+- **Appends of two hosts.** Failing the loser with `ESTALE` loses `echo x >> log`, since a shell ignores the result of `close`. So a draft of only `O_APPEND` writes is copied
+  behind the winner's bytes. The kernel's size and pages are then those of a private view, so that inode is detached, and refuses all but appends.
+- **Seals and grants** would likewise show only at `close`. So an `open` for writing sends an update with an impossible version, whose error tells them apart. It costs one write.
+- **A rename publishes first.** Otherwise "write, rename, close" would replace the destination with an empty file until the close, and for good after a crash.
+- **A repair** keeps the id, size and time. So does `cp -p` of equal-sized data, and a reader that followed it would mix two versions. An overwrite therefore changes a hidden user attribute.
+
+## Appends
+
+An append adds a location. The longest run of trailing objects in which none has over an eighth of the bytes is merged into the new one, up to 64 MiB.
+A binary counter copies each byte about five times in 1,000 appends. This rule copies it about three times, and leaves at most 30 locations.
+
+## The object of a killed writer
+
+| Option | Result |
+| --- | --- |
+| A staging entry in the namespace, renamed over the file | The rename changes the id, cannot be conditional on the destination, and cannot append. It needs a grant, quota and a cross-shard transaction |
+| A staging entry that a new kind of update consumes | Sound, but a new transaction, and two more writes for each file |
+| The new location as a surplus item in the file's own list | No new entry, but a program that reads locations as copies would get wrong bytes, and fsspec has no entry before the close |
+| `O_TMPFILE` | The kernel frees it, but NFS lacks it |
+| **A staging entry in the store: `.staging/ID`, renamed at the publication** | Chosen. Its removal makes the publication fail, it costs the service nothing, and `find -delete` cleans up |
+
+It leaves a leak if the writer dies between that rename and the update, which takes about a millisecond, and it does not cover fsspec's remote stores.
+
+## Memory
+
+The kernel forgets inodes only under memory pressure, so the daemon invalidates the oldest files. It cannot do that for directories, since `getcwd` fails in an invalidated one.
+The notification takes the directory's lock, so it needs its own thread. If the process is killed while that thread waits, nobody closes `/dev/fuse` until `umount -f`.
+`FUSE_NOTIFY_PRUNE` would avoid both, but Debian 12's kernel and libfuse lack it.

@@ -1,0 +1,234 @@
+#include "mount/data/directory_store.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_replace.h>
+#include <fcntl.h>
+#include <sodium.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <mutex>
+
+#include "base/check.h"
+#include "base/descriptor.h"
+#include "base/errors.h"
+#include "base/path.h"
+
+namespace ridgeway::mount {
+namespace {
+
+constexpr uint64_t kGroupCount = 4096;
+constexpr size_t kMaxDurableDirectoryCount = 65536;
+
+// Callers would take not_found for a missing path of the namespace.
+Status ToStoreError(const Status& status) {
+  if (status.code() != ErrorCode::kNotFound) return status;
+  return Status(ErrorCode::kIoError, status.message());
+}
+
+Status MakeStoreError(std::string_view action, std::string_view path) {
+  return ToStoreError(MakeSystemError(action, path));
+}
+
+Status CreateParentDirectories(const std::string& path) {
+  std::error_code error;
+  std::filesystem::create_directories(GetParentPath(path), error);
+  errno = error.value();
+  return error ? MakeStoreError("create the directory of", path) : Status();
+}
+
+std::string FormatPath(const std::string& path_template, const Location& location) {
+  return fmt::format(fmt::runtime(path_template), fmt::arg("server", location.server),
+                     fmt::arg("object", location.object),
+                     fmt::arg("group", location.object % kGroupCount));
+}
+
+// Implements the methods of Object in `Interface`.
+template <typename Interface>
+class LocalFile : public Interface {
+ public:
+  LocalFile(Descriptor file, std::string path) : file_(std::move(file)), path_(std::move(path)) {}
+
+  Status Read(uint64_t offset, std::span<char> buffer) override {
+    while (!buffer.empty()) {
+      const ssize_t byte_count = RetryOnInterrupt(
+          [&] { return pread(file_.get(), buffer.data(), buffer.size(), offset); });
+      if (byte_count < 0) return MakeStoreError("read", path_);
+      if (byte_count == 0) {
+        return Status(ErrorCode::kIoError,
+                      fmt::format("the object {} ends before offset {}", QuoteText(path_), offset));
+      }
+      buffer = buffer.subspan(byte_count);
+      offset += byte_count;
+    }
+    return {};
+  }
+
+  uint64_t SkipHole(uint64_t offset) override {
+    off_t data_offset = lseek(file_.get(), offset, SEEK_DATA);
+    if (data_offset < 0 && errno == ENXIO) data_offset = lseek(file_.get(), 0, SEEK_END);
+    return data_offset < 0 ? offset : std::max<uint64_t>(offset, data_offset);
+  }
+
+  Result<uint64_t> GetSize() override {
+    struct stat attributes {};
+    if (fstat(file_.get(), &attributes) != 0) return MakeStoreError("stat", path_);
+    return static_cast<uint64_t>(attributes.st_size);
+  }
+
+ protected:
+  const Descriptor file_;
+  const std::string path_;
+};
+
+class DirectoryStore final : public ObjectStore {
+ public:
+  DirectoryStore(std::string path_template, std::string base_directory, uint32_t server)
+      : path_template_(std::move(path_template)),
+        base_directory_(std::move(base_directory)),
+        server_(server) {}
+
+  Result<std::shared_ptr<Object>> OpenObject(const Location& location) override {
+    std::string path = GetPath(location);
+    Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file.IsOpen()) return MakeStoreError("open", path);
+    return {std::make_shared<LocalFile<Object>>(std::move(file), std::move(path))};
+  }
+
+  Result<std::shared_ptr<StagedObject>> CreateObject() override;
+
+  Status DeleteObject(const Location& location) override {
+    const std::string path = GetPath(location);
+    return unlink(path.c_str()) == 0 || errno == ENOENT ? Status() : MakeStoreError("delete", path);
+  }
+
+  Result<struct statvfs> GetSpace() override {
+    struct statvfs space {};
+    // The first write creates the directory.
+    for (std::string path = base_directory_; statvfs(path.c_str(), &space) != 0;
+         path = GetParentPath(path)) {
+      if (errno != ENOENT || IsRootPath(path)) return MakeStoreError("stat", path);
+    }
+    return space;
+  }
+
+  // Moves the synced file `staging_path` to `location`, durably.
+  Status MoveObject(const std::string& staging_path, const Location& location);
+
+ private:
+  std::string GetPath(const Location& location) const {
+    return FormatPath(path_template_, location);
+  }
+  Status SyncAncestors(const std::string& directory, bool is_new);
+
+  const std::string path_template_;
+  const std::string base_directory_;
+  const uint32_t server_;
+  std::mutex mutex_;
+  // The ancestors of any other directory may be unsynced, if another writer has just created it.
+  absl::flat_hash_set<std::string> durable_directories_;
+};
+
+class StagedFile final : public LocalFile<StagedObject> {
+ public:
+  StagedFile(DirectoryStore& store, Descriptor file, std::string path, const Location& location)
+      : LocalFile(std::move(file), std::move(path)), store_(store), location_(location) {}
+  ~StagedFile() override {
+    if (!is_committed_) unlink(path_.c_str());
+  }
+
+  Status Write(uint64_t offset, std::string_view data) override {
+    RIDGEWAY_CHECK(!is_committed_);
+    return ToStoreError(WriteFully(file_.get(), offset, data, path_));
+  }
+
+  Status Resize(uint64_t size) override {
+    RIDGEWAY_CHECK(!is_committed_);
+    return ftruncate(file_.get(), size) == 0 ? Status() : MakeStoreError("resize", path_);
+  }
+
+  Result<Location> Commit() override {
+    RIDGEWAY_CHECK(!is_committed_);
+    if (fsync(file_.get()) != 0) return MakeStoreError("sync", path_);
+    RIDGEWAY_RETURN_IF_ERROR(store_.MoveObject(path_, location_));
+    is_committed_ = true;
+    return location_;
+  }
+
+ private:
+  DirectoryStore& store_;
+  const Location location_;
+  bool is_committed_ = false;
+};
+
+Result<std::shared_ptr<StagedObject>> DirectoryStore::CreateObject() {
+  Location location{.server = server_};
+  do {  // Among billions of random 63-bit ids, some are equal.
+    randombytes_buf(&location.object, sizeof(location.object));
+    location.object >>= 1;
+  } while (access(GetPath(location).c_str(), F_OK) == 0);
+  std::string path = fmt::format("{}/.staging/{}", base_directory_, location.object);
+  RIDGEWAY_RETURN_IF_ERROR(CreateParentDirectories(path));
+  Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  if (!file.IsOpen()) return MakeStoreError("create", path);
+  return {std::make_shared<StagedFile>(*this, std::move(file), std::move(path), location)};
+}
+
+Status DirectoryStore::MoveObject(const std::string& staging_path, const Location& location) {
+  const std::string path = GetPath(location);
+  const std::string directory(GetParentPath(path));
+  const bool is_new_directory = access(directory.c_str(), F_OK) != 0;
+  if (is_new_directory) RIDGEWAY_RETURN_IF_ERROR(CreateParentDirectories(path));
+  if (rename(staging_path.c_str(), path.c_str()) != 0) {
+    return MakeStoreError("commit the staged object", staging_path);
+  }
+  Status status = SyncParentDirectory(path);
+  if (status.ok()) status = SyncAncestors(directory, is_new_directory);
+  if (!status.ok()) unlink(path.c_str());
+  return ToStoreError(status);
+}
+
+Status DirectoryStore::SyncAncestors(const std::string& directory, bool is_new) {
+  if (const std::lock_guard lock(mutex_); !is_new && durable_directories_.contains(directory)) {
+    return {};
+  }
+  struct stat first {};
+  if (stat(directory.c_str(), &first) != 0) return MakeStoreError("stat", directory);
+  for (std::string path = directory; !IsRootPath(path); path = GetParentPath(path)) {
+    const std::string parent(GetParentPath(path));
+    struct stat attributes {};
+    if (stat(parent.c_str(), &attributes) == 0 && attributes.st_dev == first.st_dev &&
+        access(parent.c_str(), R_OK) == 0) {
+      RIDGEWAY_RETURN_IF_ERROR(SyncParentDirectory(path));
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  if (durable_directories_.size() >= kMaxDurableDirectoryCount) durable_directories_.clear();
+  durable_directories_.insert(directory);
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ObjectStore>> OpenDirectoryStore(const std::string& path_template,
+                                                        uint32_t server) {
+  RIDGEWAY_CHECK(path_template.starts_with('/') && sodium_init() >= 0);
+  std::string format = path_template;
+  if (format.find("{object") == std::string::npos) {
+    format =
+        absl::StrReplaceAll(format, {{"{", "{{"}, {"}", "}}"}}) + "/{server}/{group:03x}/{object}";
+  }
+  try {
+    FormatPath(format, {});
+    const size_t field_offset = std::min(format.find("{object"), format.find("{group"));
+    const std::string base_format(GetParentPath(format.substr(0, field_offset)));
+    return {std::make_unique<DirectoryStore>(format, FormatPath(base_format, {.server = server}),
+                                             server)};
+  } catch (const fmt::format_error& error) {
+    return MakeArgumentError(
+        "the object store's template {} is invalid: {}; its fields are server, object and group",
+        QuoteText(path_template), error.what());
+  }
+}
+
+}  // namespace ridgeway::mount

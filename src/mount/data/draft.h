@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "mount/data/contents.h"
+
+namespace ridgeway::mount {
+
+// Returns how many leading objects of a concatenation an append keeps. It merges the others into
+// its new object. Python's count_kept_parts has the same rule.
+size_t CountKeptParts(std::span<const uint64_t> part_sizes);
+
+// A file's bytes with their unpublished changes: leading objects of a published version, and then
+// one staged object. Copies share the staged object, so only one of them may be changed, while
+// the others may still be read. The constructor and a copy do not block.
+class Draft final : public ByteSource {
+ public:
+  struct Committed {
+    std::vector<Location> locations;
+    std::optional<Location> new_location;  // No file has it yet.
+  };
+
+  explicit Draft(std::shared_ptr<Contents> base);
+
+  uint64_t size() const { return size_; }
+  bool UsesBase() const { return kept_bytes_ > 0; }
+  bool HasSameObjects(const Draft& other) const {
+    return base_ == other.base_ && staged_ == other.staged_;
+  }
+
+  // The range must end at or before size().
+  Status Read(uint64_t offset, std::span<char> buffer) override;
+  uint64_t SkipHole(uint64_t offset) override;
+
+  // After a failure, the bytes outside the given range are unchanged.
+  Status Write(uint64_t offset, std::string_view data);
+  Status Truncate(uint64_t size);
+
+  // Appends the bytes of `source` from `start` on.
+  Status AppendTail(Draft& source, uint64_t start);
+
+  // Returns the durable objects whose concatenation the bytes are. No change may follow.
+  Result<Committed> Commit();
+
+ private:
+  // Makes the staged object hold the bytes from `offset` on. It may omit those from `end` on.
+  Status StageFrom(uint64_t offset, uint64_t end);
+
+  std::shared_ptr<Contents> base_;
+  std::shared_ptr<StagedObject> staged_;  // If it is null, `kept_bytes_` equals `size_`.
+  size_t kept_part_count_;
+  uint64_t kept_bytes_;
+  uint64_t size_;
+};
+
+}  // namespace ridgeway::mount

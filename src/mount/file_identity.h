@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "ridgeway/entry.h"
+
+namespace ridgeway::mount {
+
+// A user attribute that changes when a mount overwrites a file's bytes. Without it, an overwrite
+// that restores the size and the modification time would look like a repair.
+inline constexpr std::string_view kGenerationAttribute = "ridgeway.generation";
+
+// True for two directories, and for two versions of a file that differ only in their metadata.
+bool IsSameNode(const Entry& first, const Entry& second);
+
+// True if `current` has the bytes of `former`, possibly at other locations.
+bool IsRepairOf(const Entry& former, const Entry& current);
+
+// Returns the user attributes for an overwrite of `entry`, unless they would exceed a limit.
+std::optional<UserAttributes> AdvanceGeneration(const Entry& entry);
+
+bool IsWithinLimits(const UserAttributes& attributes);
+
+}  // namespace ridgeway::mount

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "mount/node.h"
+#include "runtime/task.h"
+
+namespace ridgeway::mount {
+
+// What the file system needs from its process and from the kernel. No method blocks.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // Runs and destroys `work` on a worker thread, and then runs `done` on the loop.
+  virtual void RunOnWorker(Task work, Task done) = 0;
+
+  // Asks the kernel to drop a name from its cache, and to forget the node once it is unused.
+  virtual void InvalidateName(NodeId parent, std::string name) = 0;
+};
+
+}  // namespace ridgeway::mount

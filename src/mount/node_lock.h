@@ -1,0 +1,44 @@
+#pragma once
+
+#include <coroutine>
+#include <utility>
+
+#include "mount/node.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway::mount {
+
+// Orders the changes of one node, first come first served. Await it to acquire the lock; the
+// destructor releases it. Of two locks, take that of the lower id first.
+//
+//   NodeLock lock(loop, node);
+//   co_await lock;
+class NodeLock {
+ public:
+  // With a null `node`, it does nothing.
+  NodeLock(EventLoop& loop, NodePointer node) : loop_(loop), node_(std::move(node)) {}
+  NodeLock(const NodeLock&) = delete;
+  NodeLock& operator=(const NodeLock&) = delete;
+
+  ~NodeLock() {
+    if (!node_) return;
+    if (node_->lock_waiters.empty()) {
+      node_->is_locked = false;
+      return;
+    }
+    loop_.Defer([next = node_->lock_waiters.front()] { next.resume(); });
+    node_->lock_waiters.erase(node_->lock_waiters.begin());
+  }
+
+  bool await_ready() const { return !node_ || !std::exchange(node_->is_locked, true); }
+  void await_suspend(std::coroutine_handle<> caller) const {
+    node_->lock_waiters.push_back(caller);
+  }
+  void await_resume() const {}
+
+ private:
+  EventLoop& loop_;
+  const NodePointer node_;
+};
+
+}  // namespace ridgeway::mount

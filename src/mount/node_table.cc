@@ -1,0 +1,114 @@
+#include "mount/node_table.h"
+
+#include "base/check.h"
+#include "mount/file_identity.h"
+
+namespace ridgeway::mount {
+
+NodeTable::NodeTable(Host& host, size_t max_file_count)
+    : host_(host), max_file_count_(max_file_count) {
+  const auto root = std::make_shared<Node>();
+  root->id = kRootNodeId;
+  root->entry.type = EntryType::kDirectory;
+  root->is_attached = true;
+  nodes_.emplace(kRootNodeId, root);
+}
+
+const NodePointer& NodeTable::Get(NodeId id) const {
+  const auto found = nodes_.find(id);
+  RIDGEWAY_CHECK(found != nodes_.end());
+  return found->second;
+}
+
+NodePointer NodeTable::FindChild(const Node& parent, std::string_view name) const {
+  const auto found = children_.find(std::pair(parent.id, name));
+  return found == children_.end() ? nullptr : Get(found->second);
+}
+
+void NodeTable::VisitNodes(absl::FunctionRef<void(Node&)> visit) const {
+  for (const auto& [id, node] : nodes_) visit(*node);
+}
+
+NodePointer NodeTable::Register(const NodePointer& parent, std::string_view name, Entry entry) {
+  NodePointer node = FindChild(*parent, name);
+  if (!node || !IsSameNode(node->entry, entry)) {
+    if (node) Detach(*node);
+    node = std::make_shared<Node>();
+    node->id = ++last_id_;
+    node->parent = parent;
+    node->name = name;
+    nodes_.emplace(node->id, node);
+    Attach(*node);
+  }
+  node->entry = std::move(entry);
+  ++node->kernel_reference_count;
+  if (!node->entry.is_directory()) {
+    RemoveFromEvictionOrder(*node);
+    if (eviction_order_.size() >= max_file_count_) EvictOldestFile();
+    node->eviction_position = eviction_order_.insert(eviction_order_.end(), node.get());
+  }
+  return node;
+}
+
+void NodeTable::Forget(NodeId id, uint64_t reference_count) {
+  if (id == kRootNodeId) return;
+  Node& node = *Get(id);
+  RIDGEWAY_CHECK(node.kernel_reference_count >= reference_count);
+  node.kernel_reference_count -= reference_count;
+  if (node.kernel_reference_count > 0) return;
+  Detach(node);
+  nodes_.erase(id);
+}
+
+void NodeTable::Detach(Node& node) {
+  RIDGEWAY_CHECK(node.parent != nullptr);
+  RemoveFromEvictionOrder(node);
+  if (std::exchange(node.is_attached, false)) {
+    children_.erase(std::pair(node.parent->id, std::string_view(node.name)));
+  }
+}
+
+void NodeTable::Move(Node& node, const NodePointer& parent, std::string_view name) {
+  const bool was_attached = node.is_attached;
+  Detach(node);
+  RecordChange(node);
+  node.parent = parent;
+  node.name = name;
+  RecordChange(node);
+  if (!was_attached) return;
+  if (const NodePointer replaced = FindChild(*parent, name)) Detach(*replaced);
+  Attach(node);
+  if (!node.entry.is_directory()) {
+    node.eviction_position = eviction_order_.insert(eviction_order_.end(), &node);
+  }
+}
+
+void NodeTable::RecordChange(Node& node) {
+  node.change_sequence = ++sequence_;
+  if (node.parent) node.parent->change_sequence = sequence_;
+}
+
+void NodeTable::Attach(Node& node) {
+  node.is_attached = true;
+  children_.emplace(std::pair(node.parent->id, std::string_view(node.name)), node.id);
+}
+
+void NodeTable::RemoveFromEvictionOrder(Node& node) {
+  if (node.eviction_position) eviction_order_.erase(*node.eviction_position);
+  node.eviction_position.reset();
+}
+
+// Two steps for each new file let the table shrink to its limit again after files were open.
+void NodeTable::EvictOldestFile() {
+  for (int step = 0; step < 2 && eviction_order_.size() >= max_file_count_; ++step) {
+    Node& node = *eviction_order_.front();
+    if (node.file) {
+      eviction_order_.splice(eviction_order_.end(), eviction_order_, eviction_order_.begin());
+    } else {
+      RemoveFromEvictionOrder(node);
+      host_.InvalidateName(node.parent->id, node.name);
+    }
+  }
+}
+
+}  // namespace ridgeway::mount

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <list>
+#include <string_view>
+
+#include "mount/host.h"
+#include "mount/node.h"
+
+namespace ridgeway::mount {
+
+// The nodes that the kernel knows. Beyond `max_file_count` files, it asks the kernel to forget
+// those that were looked up longest ago. It evicts no directory, since that would break getcwd in
+// a process that uses it.
+class NodeTable {
+ public:
+  NodeTable(Host& host, size_t max_file_count);
+
+  size_t size() const { return nodes_.size(); }
+  const NodePointer& Get(NodeId id) const;
+  NodePointer FindChild(const Node& parent, std::string_view name) const;
+  void VisitNodes(absl::FunctionRef<void(Node&)> visit) const;
+
+  // Updates or replaces the child's node, and counts a reference of the kernel.
+  NodePointer Register(const NodePointer& parent, std::string_view name, Entry entry);
+  void Forget(NodeId id, uint64_t reference_count);
+
+  // The node keeps its path, but the next Register of that path creates another.
+  void Detach(Node& node);
+  void Move(Node& node, const NodePointer& parent, std::string_view name);
+
+  uint64_t sequence() const { return sequence_; }
+  void RecordChange(Node& node);
+
+ private:
+  void Attach(Node& node);
+  void RemoveFromEvictionOrder(Node& node);
+  void EvictOldestFile();
+
+  Host& host_;
+  const size_t max_file_count_;
+  absl::flat_hash_map<NodeId, NodePointer> nodes_;
+  // The keys refer to Node::name.
+  absl::flat_hash_map<std::pair<NodeId, std::string_view>, NodeId> children_;
+  std::list<Node*> eviction_order_;
+  NodeId last_id_ = kRootNodeId;
+  uint64_t sequence_ = 0;
+};
+
+}  // namespace ridgeway::mount

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "mount/data/object_store.h"
+
+namespace ridgeway::mount {
+
+// For one thread. As a file does, an open object outlives its deletion.
+class MemoryStore final : public ObjectStore {
+ public:
+  Result<std::shared_ptr<Object>> OpenObject(const Location& location) override {
+    if (!objects.contains(location.object)) return Status(ErrorCode::kIoError, "missing object");
+    return {std::make_shared<MemoryObject>(*this, objects.at(location.object))};
+  }
+  Result<std::shared_ptr<StagedObject>> CreateObject() override {
+    return {std::make_shared<MemoryObject>(*this, "")};
+  }
+  Status DeleteObject(const Location& location) override {
+    objects.erase(location.object);
+    return {};
+  }
+  Result<struct statvfs> GetSpace() override { return Status(ErrorCode::kIoError); }
+
+  std::map<uint64_t, std::string> objects;
+  uint64_t written_bytes = 0;
+  bool is_full = false;  // A write then stores half of its bytes, and fails.
+
+ private:
+  class MemoryObject final : public StagedObject {
+   public:
+    MemoryObject(MemoryStore& store, std::string bytes) : store_(store), bytes_(std::move(bytes)) {}
+
+    Status Read(uint64_t offset, std::span<char> buffer) override {
+      if (offset + buffer.size() > bytes_.size())
+        return Status(ErrorCode::kIoError, "short object");
+      bytes_.copy(buffer.data(), buffer.size(), offset);
+      return {};
+    }
+    uint64_t SkipHole(uint64_t offset) override {
+      return std::max(offset, std::min(bytes_.find_first_not_of('\0', offset), bytes_.size()));
+    }
+    Result<uint64_t> GetSize() override { return bytes_.size(); }
+    Status Write(uint64_t offset, std::string_view data) override {
+      if (store_.is_full) data.remove_suffix(data.size() / 2);
+      bytes_.resize(std::max(bytes_.size(), offset + data.size()));
+      bytes_.replace(offset, data.size(), data);
+      store_.written_bytes += data.size();
+      return store_.is_full ? Status(ErrorCode::kNoSpace) : Status();
+    }
+    Status Resize(uint64_t size) override {
+      bytes_.resize(size);
+      return {};
+    }
+    Result<Location> Commit() override {
+      store_.objects[++store_.last_id_] = bytes_;
+      return Location{0, store_.last_id_};
+    }
+
+   private:
+    MemoryStore& store_;
+    std::string bytes_;
+  };
+
+  uint64_t last_id_ = 0;
+};
+
+}  // namespace ridgeway::mount
