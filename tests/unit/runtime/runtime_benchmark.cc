@@ -111,7 +111,7 @@ void MeasureBareEcho(benchmark::State& state) {
     RIDGEWAY_CHECK(client_loop->Watch(client, EPOLLIN, &watcher).ok());
   }
   ReceiveBatch requests(kBatchSize, kMaxDatagramBytes);
-  SendBatch replies(*loop, server);
+  SendBatch replies(server);
   char datagram[GetDatagramSize<RequestHeader>(kRequestBytes)] = {};
   std::array<int, kBatchSize> senders{};
   while (state.KeepRunning()) {
@@ -124,7 +124,7 @@ void MeasureBareEcho(benchmark::State& state) {
         replies.AddDatagrams(requests.GetSource(index), {},
                              GetDatagramSize<ReplyHeader>(kReplyBytes));
       }
-      loop->RunOnce(0s);
+      replies.SendAll();
     });
     client_loop->RunOnce(0s);
     for (const int sender : senders) recv(sender, datagram, sizeof(datagram), 0);
