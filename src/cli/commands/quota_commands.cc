@@ -84,6 +84,9 @@ Status ListShardQuotas(Session& session, ShardId shard, QuotaMap& quotas,
   std::string& last_path = *request.mutable_relay()->mutable_request()->mutable_list_quotas_after();
   while (true) {
     RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
+    if (reply.relay().error() != 0) {
+      return Status(static_cast<ErrorCode>(reply.relay().error()), reply.relay().message());
+    }
     migration_counts.emplace(shard, reply.relay().migration_count());
     for (const pb::Quota& quota : reply.relay().imported_quotas()) {
       if (IsBugInjected("quota_listing_misses_migration")) break;
