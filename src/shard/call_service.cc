@@ -362,11 +362,17 @@ void CallService::BeginCut(const pb::BeginCutRequest& request, ShardReplyCallbac
     return respond(MakeAdminError(ErrorCode::kInvalidArgument,
                                   fmt::format("{} is not a shard count", request.shard_count())));
   }
-  pb::ShardCommand command;
-  *command.mutable_begin_cut() = request;
-  commands_.Run(command, [this, request, respond = std::move(respond)](const auto& begun) mutable {
-    coordinator_.StartCut(begun.id(), request, ToAdminCallback(std::move(respond)));
-  });
+  if (request.has_scan_owner() && scan_cuts_.IsFull())
+    return respond(MakeAdminError(ErrorCode::kUnavailable, "too many scans wait for their cuts"));
+  Task begin_cut = [this, request, respond = std::move(respond)]() mutable {
+    pb::ShardCommand command;
+    *command.mutable_begin_cut() = request;
+    commands_.Run(command,
+                  [this, request, respond = std::move(respond)](const auto& begun) mutable {
+                    coordinator_.StartCut(begun.id(), request, ToAdminCallback(std::move(respond)));
+                  });
+  };
+  request.has_scan_owner() ? scan_cuts_.Submit(std::move(begin_cut)) : begin_cut();
 }
 
 }  // namespace ridgeway

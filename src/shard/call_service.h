@@ -1,6 +1,8 @@
 #pragma once
 
+#include "runtime/paced_queue.h"
 #include "shard/coordination/prepare_queue.h"
+#include "shard/cut/scan_cuts.h"
 #include "shard/garbage/garbage_service.h"
 #include "shard/quota/quota_service.h"
 #include "shard/read_barrier.h"
@@ -55,6 +57,7 @@ class CallService {
   GarbageService garbage_;
   QuotaService quotas_;
   PrepareQueue prepares_{context_, commands_};
+  PacedQueue scan_cuts_{context_.loop, kScanCutInterval};
   CallbackGuard guard_;
 };
 

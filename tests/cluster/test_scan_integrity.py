@@ -1,4 +1,4 @@
-"""`export`, `du` and `find` never hide that they missed entries, and keep names intact."""
+"""`export`, `du` and `find` show the state of one moment or fail, and keep names intact."""
 
 import json
 import signal
@@ -46,22 +46,17 @@ def get_import_error(cluster, lines):
 
 
 @pytest.mark.parametrize("command", [["export"], ["find", "--json", "--server=17"]])
-def test_each_incomplete_or_repeated_directory_is_named(cluster, client, directory, subdirectories,
-                                                        command):
+def test_renames_during_a_scan_change_nothing(cluster, client, directory, subdirectories,
+                                              command):
     def rename_directories(_):
         for path in subdirectories[::2]:
             client.rename(path, f"{path}.new")
 
-    status, output, errors = run_during_change(cluster, rename_directories, *command, directory)
-    assert status == 1
-    for index, path in enumerate(subdirectories):
-        file_count = output.count(f"{path}/".encode()) + output.count(f"{path}.new/".encode())
-        assert file_count == FILE_COUNT or f'"{path}"' in errors
-        assert index % 2 == 0 or f'"{path}"' not in errors
-    if command == ["export"]:
-        assert "export that wrote this input failed" in get_import_error(cluster, output)
-    else:
-        assert json.loads(output)
+    status, output, _ = run_during_change(cluster, rename_directories, *command, directory)
+    assert status == 0
+    assert [output.count(f"{path}/".encode()) for path in subdirectories] == (
+        [FILE_COUNT] * DIRECTORY_COUNT)
+    assert b".new" not in output
 
 
 def test_new_directories_and_changed_files_are_no_failure(cluster, client, directory,
@@ -74,7 +69,7 @@ def test_new_directories_and_changed_files_are_no_failure(cluster, client, direc
     assert run_during_change(cluster, write_entries, "export", directory)[0] == 0
 
 
-def test_find_reports_a_tree_that_leaves_the_trash(cluster, client, directory, subdirectories):
+def test_find_prints_a_tree_that_leaves_the_trash(cluster, client, directory, subdirectories):
     for path in subdirectories:
         client.remove_tree(path)
 
@@ -82,13 +77,18 @@ def test_find_reports_a_tree_that_leaves_the_trash(cluster, client, directory, s
         for tree in client.list_trash():
             client.restore_trash(tree.id)
 
-    assert run_during_change(cluster, restore_trees, "find", directory, "--server=17")[0] == 1
+    status, output, _ = run_during_change(cluster, restore_trees, "find", directory, "--server=17")
+    assert (status, output.count(b"\n")) == (0, DIRECTORY_COUNT * FILE_COUNT)
 
 
-def test_import_refuses_a_failed_or_killed_export(cluster, client, directory, subdirectories):
+def test_import_refuses_a_failed_or_killed_export(create_cluster):
+    cluster = create_cluster(node_count=1)
+    name = "n" * 200  # The pages are many more than an export prefetches.
+    rows = "".join(f"/data/{name}{number}\n" for number in range(100_000))
+    cluster.run("import", "-", stdin=f"path\n{rows}".encode())
     for change in (lambda process: process.send_signal(signal.SIGKILL),
-                   lambda _: client.remove_tree(directory, permanent=True)):
-        status, output, _ = run_during_change(cluster, change, "export", directory)
+                   lambda _: cluster.kill_all_nodes()):
+        status, output, _ = run_during_change(cluster, change, "export", "/data", "--timeout=3")
         assert status != 0 and get_import_error(cluster, output)
 
 

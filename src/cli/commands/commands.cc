@@ -5,9 +5,10 @@ namespace ridgeway {
 Program DescribeRidgewayProgram() {
   return {"ridgeway",
           "Ridgeway: a replicated metadata service.",
-          {AddEntryCommands, AddScanCommands, AddImportCommand, AddBackupCommands, AddTrashCommands,
-           AddGarbageCommands, AddQuotaCommands, AddSealCommands, AddMountCommand, AddStatusCommand,
-           AddTopCommand, AddAdminCommands, AddCredentialCommands, AddDeploymentCommands}};
+          {AddEntryCommands, AddScanCommands, AddDiskUsageCommand, AddImportCommand,
+           AddBackupCommands, AddTrashCommands, AddGarbageCommands, AddQuotaCommands,
+           AddSealCommands, AddMountCommand, AddStatusCommand, AddTopCommand, AddAdminCommands,
+           AddCredentialCommands, AddDeploymentCommands}};
 }
 
 }  // namespace ridgeway

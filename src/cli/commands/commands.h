@@ -7,10 +7,11 @@ namespace ridgeway {
 // The program `ridgeway`, with all commands below.
 Program DescribeRidgewayProgram();
 
-void AddEntryCommands(Command& root);   // lookup, resolve, create, ln, update, mv, rm, mkdir, rmdir
-void AddScanCommands(Command& root);    // ls, find, du, export
-void AddImportCommand(Command& root);   // import
-void AddBackupCommands(Command& root);  // backup, restore
+void AddEntryCommands(Command& root);  // lookup, resolve, create, ln, update, mv, rm, mkdir, rmdir
+void AddScanCommands(Command& root);   // ls, find, export
+void AddDiskUsageCommand(Command& root);    // du
+void AddImportCommand(Command& root);       // import
+void AddBackupCommands(Command& root);      // backup, restore
 void AddGarbageCommands(Command& root);     // garbage
 void AddTrashCommands(Command& root);       // trash
 void AddQuotaCommands(Command& root);       // quota

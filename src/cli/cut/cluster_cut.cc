@@ -12,17 +12,11 @@
 namespace ridgeway {
 namespace {
 
-constexpr Duration kBeginTimeout = 30s;
-// Each attempt delays writes, so attempts are far apart compared with their duration.
-constexpr Duration kMinBeginInterval = 100ms;
-constexpr Duration kMaxBeginInterval = 2s;
-// In a large cluster a coordinator's first attempts time out while it connects to every shard.
-constexpr size_t kAttemptsPerCoordinator = 6;
-// A shard with stalled disks keeps its leader, but counts as leaderless after this many attempts.
-constexpr size_t kMaxSilentAttemptCount = 5;
 constexpr Duration kKeepAliveInterval = 1s;
+constexpr Duration kKeepAliveTime = 2ms;
 // A replica holds few cuts, and replaces those of killed commands after three missed keep-alives.
 constexpr int kMaxPinCount = 6;
+constexpr Duration kMaxRetryInterval = 500ms;
 // Runs from the reply of a shard's majority. A replica that is cut off from its leader gets no cut.
 constexpr Duration kMinorityTimeout = 1s;
 constexpr Duration kReleaseTimeout = 1s;
@@ -30,92 +24,37 @@ constexpr Duration kComparisonTimeout = 3s;
 // An audit may take minutes. It is the keep-alive requests that detect a failed replica.
 constexpr Duration kRequestTimeout = 1h;
 
-struct PinnedCut {
-  pb::StatusReply status;
-  std::map<ShardId, uint64_t> cut_ids;  // Of the selected shards.
-};
-
-// If the coordinator does not answer, advances `attempt_index` to its last attempt.
-Result<PinnedCut> TryPinCut(Session& session, const ClusterCut::ShardFilter& is_selected,
-                            size_t& attempt_index,
-                            std::map<ShardId, size_t>& silent_attempt_counts) {
-  RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
-  if (status.shards().empty()) return Status(ErrorCode::kUnavailable, "the cluster has no shards");
-  PinnedCut cut{std::move(status)};
-  pb::ControlRequest request;
-  pb::BeginCutRequest& begin = *request.mutable_relay()->mutable_request()->mutable_begin_cut();
-  begin.set_shard_count(cut.status.shards_size());
-  std::vector<ShardId> pinned_shards;
-  for (pb::GroupStatus& shard : *cut.status.mutable_shards()) {
-    if (is_selected && silent_attempt_counts[shard.id()] >= kMaxSilentAttemptCount)
-      shard.clear_leader();
-    if (is_selected && !is_selected(shard)) {
-      begin.add_skipped_shards(shard.id());
-    } else if (IsShardServing(shard)) {
-      pinned_shards.push_back(shard.id());
-    } else if (is_selected && shard.summary().is_offline()) {
-      begin.add_skipped_shards(shard.id());
-      cut.cut_ids[shard.id()] = 0;  // Its present state, which only a recovery changes.
-    } else {
-      return Status(
-          ErrorCode::kUnavailable,
-          fmt::format("shard {} {}", shard.id(),
-                      shard.leader() == kNoNode ? "has no leader" : "is being recovered"));
-    }
-  }
-  if (pinned_shards.empty()) {
-    if (cut.cut_ids.empty()) return Status(ErrorCode::kUnavailable, "no shard has a leader");
-    return cut;
-  }
-  request.mutable_relay()->set_shard(
-      pinned_shards[attempt_index / kAttemptsPerCoordinator % pinned_shards.size()]);
-  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
-  const Result<pb::ControlReply> reply =
-      SendControlRequest(*client, request, session.GetTimeout(kBeginTimeout) / 3);
-  if (!reply.ok()) {
-    attempt_index += kAttemptsPerCoordinator - 1 - attempt_index % kAttemptsPerCoordinator;
-    return reply.status();
-  }
-  const pb::ShardAdminReply& result = reply->relay();
-  for (const ShardId shard : result.silent_shards()) ++silent_attempt_counts[shard];
-  if (result.error() != 0) return Status(static_cast<ErrorCode>(result.error()), result.message());
-  if (result.cut_ids_size() != std::ssize(pinned_shards)) {
-    return Status(ErrorCode::kUnavailable, "a shard was added during the cut");
-  }
-  for (int index = 0; index < result.cut_ids_size(); ++index) {
-    cut.cut_ids[pinned_shards[index]] = result.cut_ids(index);
-  }
-  return cut;
-}
-
-Result<PinnedCut> PinCut(Session& session, const ClusterCut::ShardFilter& is_selected) {
-  const TimePoint deadline = GetEnvironment().Now() + session.GetTimeout(kBeginTimeout);
-  Duration interval = kMinBeginInterval;
-  std::map<ShardId, size_t> silent_attempt_counts;
-  for (size_t attempt_index = 0;; ++attempt_index) {
-    Result<PinnedCut> cut = TryPinCut(session, is_selected, attempt_index, silent_attempt_counts);
-    if (cut.ok()) return cut;
-    if (cut.code() != ErrorCode::kUnavailable || GetEnvironment().Now() + interval > deadline) {
-      return AddContext("cannot pin a consistent cut", cut.status());
-    }
-    GetEnvironment().Sleep(interval);
-    interval = std::min(2 * interval, kMaxBeginInterval);
-  }
-}
-
 }  // namespace
 
 Result<std::unique_ptr<ClusterCut>> ClusterCut::Begin(Session& session,
                                                       const ShardFilter& is_selected,
                                                       AwaitedReplicas awaited) {
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   for (int attempt_count = 1;; ++attempt_count) {
-    RIDGEWAY_ASSIGN_OR_RETURN(cut, PinAndDescribe(session, is_selected, awaited));
+    RIDGEWAY_ASSIGN_OR_RETURN(pinned, PinAllShards(session, is_selected));
+    RIDGEWAY_ASSIGN_OR_RETURN(cut, Open(config, std::move(pinned), awaited));
     if (!cut->IsMissingOnAnyReplica() || attempt_count == kMaxPinCount) {
       RIDGEWAY_RETURN_IF_ERROR(cut->CheckShardsAreReadable());
       return std::move(cut);
     }
     cut.reset();
     GetEnvironment().Sleep(kKeepAliveInterval);
+  }
+}
+
+Result<std::unique_ptr<ClusterCut>> ClusterCut::BeginSubtree(Session& session,
+                                                             const std::string& subtree_path,
+                                                             bool includes_trash) {
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  const TimePoint deadline = GetEnvironment().Now() + config.timeout;
+  while (true) {
+    RIDGEWAY_ASSIGN_OR_RETURN(pinned, PinSubtree(session, subtree_path, includes_trash));
+    RIDGEWAY_ASSIGN_OR_RETURN(cut, Open(config, std::move(pinned)));
+    Status status = cut->CheckShardsAreReadable();
+    if (status.ok()) return std::move(cut);
+    if (GetEnvironment().Now() >= deadline) return status;
+    cut.reset();
+    GetEnvironment().Sleep(Duration(GetEnvironment().GenerateRandom() % kMaxRetryInterval.count()));
   }
 }
 
@@ -126,26 +65,18 @@ bool ClusterCut::IsMissingOnAnyReplica() const {
   });
 }
 
-Result<std::unique_ptr<ClusterCut>> ClusterCut::PinAndDescribe(Session& session,
-                                                               const ShardFilter& is_selected,
-                                                               AwaitedReplicas awaited) {
-  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+Result<std::unique_ptr<ClusterCut>> ClusterCut::Open(const ClientConfig& config, PinnedCut pinned,
+                                                     AwaitedReplicas awaited, Role role) {
   RIDGEWAY_ASSIGN_OR_RETURN(context, ClientContext::Create());
-  RIDGEWAY_ASSIGN_OR_RETURN(pinned, PinCut(session, is_selected));
-  std::unique_ptr<ClusterCut> cut(new ClusterCut(std::move(context), config.timeout));
-  cut->cluster_id_ = pinned.status.cluster_id();
-  for (const pb::GroupStatus& shard : pinned.status.shards()) {
-    if (pinned.cut_ids.contains(shard.id())) {
-      cut->AddShard(pinned.status, shard, pinned.cut_ids[shard.id()], config);
-    } else {
-      cut->shards_.push_back({.id = shard.id(), .is_skipped = true});
-    }
-  }
+  std::unique_ptr<ClusterCut> cut(
+      new ClusterCut(std::move(context), config.timeout, std::move(pinned), role));
+  for (const auto& shard : cut->pinned_.shards.shards()) cut->AddShard(shard, config);
   cut->DescribeShards(awaited);
   return cut;
 }
 
 ClusterCut::~ClusterCut() {
+  if (role_ == Role::kPartReader) return;
   pb::CutRequest request;
   request.set_release(true);
   for (Shard& shard : shards_) {
@@ -157,35 +88,39 @@ ClusterCut::~ClusterCut() {
   WaitForReplies();
 }
 
-void ClusterCut::AddShard(const pb::StatusReply& status, const pb::GroupStatus& group,
-                          uint64_t cut_id, const ClientConfig& config) {
-  Shard& shard = shards_.emplace_back(Shard{.id = group.id()});
-  for (const NodeId node : group.replicas()) {
-    if (cut_id == 0 && node != group.leader()) continue;  // A follower may lack the last repair.
-    shard.replicas.push_back({shard.id, node, cut_id, Connect(status, node, config)});
+void ClusterCut::AddShard(const pb::BeginScanReply::Shard& pinned, const ClientConfig& config) {
+  const pb::GroupLocation& location = pinned.location();
+  Shard& shard = shards_.emplace_back(
+      Shard{.id = location.group(), .is_skipped = location.replicas().empty()});
+  for (const pb::ReplicaLocation& replica : location.replicas()) {
+    shard.replicas.push_back({shard.id, replica.node(), pinned.cut_id(), Connect(replica, config)});
   }
-  std::stable_partition(shard.replicas.begin(), shard.replicas.end(),
-                        [&](const Replica& candidate) { return candidate.node != group.leader(); });
+  std::stable_partition(
+      shard.replicas.begin(), shard.replicas.end(),
+      [&](const Replica& candidate) { return candidate.node != location.leader(); });
 }
 
-Status ClusterCut::Connect(const pb::StatusReply& status, NodeId node_id, ClientConfig config) {
-  if (clients_.contains(node_id)) return Status();
-  const auto node = std::ranges::find(status.nodes(), node_id, &pb::NodeStatus::id);
-  const pb::NodeStatus known = node == status.nodes().end() ? pb::NodeStatus() : *node;
-  RIDGEWAY_ASSIGN_OR_RETURN(client, ConnectToNode(*context_, known, std::move(config)));
-  clients_[node_id] = std::move(client);
+Status ClusterCut::Connect(const pb::ReplicaLocation& replica, ClientConfig config) {
+  if (clients_.contains(replica.node())) return Status();
+  pb::NodeStatus node;
+  node.set_address(replica.address());
+  node.set_state(replica.address().empty() ? pb::NODE_STATE_DOWN : pb::NODE_STATE_UP);
+  RIDGEWAY_ASSIGN_OR_RETURN(client, ConnectToNode(*context_, node, std::move(config)));
+  clients_[replica.node()] = std::move(client);
   return Status();
 }
 
 void ClusterCut::DescribeShards(AwaitedReplicas awaited) {
   pb::CutRequest request;
   request.set_describe(true);
+  request.set_lists_prefixes(role_ == Role::kPartReader);
   for (Shard& shard : shards_) {
     for (Replica& replica : shard.replicas) {
       if (!replica.failure.ok()) continue;
       SendWithTimeout(replica, request, timeout_, [&](const Result<pb::CutReply>& reply) {
         if (!reply.ok()) return;
         shard.partitions.assign(reply->partitions().begin(), reply->partitions().end());
+        hash_seed_ = reply->hash_seed();
         shard.ids = reply->ids();
         shard.has_quotas = reply->has_quotas();
         shard.log_index = reply->log_index();
@@ -269,7 +204,19 @@ void ClusterCut::RequestAuditPart(Replica& replica, std::string received, AuditC
 }
 
 void ClusterCut::WaitForReplies() {
-  if (!pending_requests_.empty()) context_->Run();
+  while (!pending_requests_.empty()) WaitForReply();
+}
+
+void ClusterCut::WaitForReply() {
+  RIDGEWAY_CHECK(!pending_requests_.empty());
+  context_->Run();
+}
+
+void ClusterCut::KeepAlive() {
+  const ClientContext::TimerId timer =
+      context_->StartTimer(kKeepAliveTime, [this] { context_->Stop(); });
+  context_->Run();
+  context_->CancelTimer(timer);
 }
 
 void ClusterCut::SendWithTimeout(Replica& replica, pb::CutRequest request, Duration timeout,
@@ -288,6 +235,7 @@ void ClusterCut::Transmit(Replica& replica, pb::CutRequest request, Duration tim
                           ResultCallback<pb::ControlReply> done) {
   request.set_shard(replica.shard);
   request.set_cut_id(replica.cut_id);
+  request.set_subtree_path(pinned_.subtree_path);
   pb::ControlRequest control;
   *control.mutable_cut() = std::move(request);
   SendControlRequest(*clients_.at(replica.node), control, timeout,
@@ -301,7 +249,7 @@ void ClusterCut::CompleteRequest(uint64_t request_id, Result<pb::CutReply> resul
   auto request = pending_requests_.extract(request_id);
   if (!request) return;  // A late reply from a replica that had failed, and is being compared.
   request.mapped().done(std::move(result));
-  if (pending_requests_.empty()) context_->Stop();
+  context_->Stop();
 }
 
 void ClusterCut::FailReplica(Replica& replica, const Status& cause) {

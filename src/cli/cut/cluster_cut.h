@@ -6,19 +6,15 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "cli/session.h"
+#include "cli/cut/pinned_cut.h"
 #include "protocol/audit.pb.h"
 #include "ridgeway/async_client.h"
 
 namespace ridgeway {
 
-inline bool IsShardServing(const pb::GroupStatus& shard) {
-  return shard.leader() != kNoNode && !shard.summary().is_offline();
-}
-
 // A consistent cut of the shards, and connections to the replicas that hold its parts. While
 // WaitForReplies runs, it keeps the cut pinned on those replicas and detects their failures. For
-// one thread.
+// one thread at a time.
 class ClusterCut {
  public:
   struct Replica {
@@ -42,24 +38,37 @@ class ClusterCut {
   using ReplyCallback = std::function<void(Result<pb::CutReply>)>;
   using AuditCallback = std::function<void(pb::ShardAudit)>;
 
-  using ShardFilter = std::function<bool(const pb::GroupStatus&)>;
-
   // The replicas of each shard for which Begin waits up to the client's timeout.
   enum class AwaitedReplicas : uint8_t { kMajority, kAll };
 
-  // Fails with unavailable unless every shard serves, and has a replica that holds the cut. With
-  // `is_selected`, it skips the other shards, and also accepts a selected one that is offline.
+  // A part reader shares the cut with its owner, and gets the prefixes of the partitions.
+  enum class Role : uint8_t { kOwner, kPartReader };
+
+  // See PinAllShards and PinSubtree. Both also fail with unavailable if no replica of a shard holds
+  // the cut.
   static Result<std::unique_ptr<ClusterCut>> Begin(
       Session& session, const ShardFilter& is_selected = nullptr,
       AwaitedReplicas awaited = AwaitedReplicas::kMajority);
+  static Result<std::unique_ptr<ClusterCut>> BeginSubtree(Session& session,
+                                                          const std::string& subtree_path,
+                                                          bool includes_trash);
 
-  // Releases the cut on the replicas.
+  // Connects to the replicas of `pinned`. Follow it with CheckShardsAreReadable.
+  static Result<std::unique_ptr<ClusterCut>> Open(
+      const ClientConfig& config, PinnedCut pinned,
+      AwaitedReplicas awaited = AwaitedReplicas::kMajority, Role role = Role::kOwner);
+
+  // The owner releases the cut on the replicas.
   ~ClusterCut();
 
-  uint64_t cluster_id() const { return cluster_id_; }
+  const PinnedCut& pinned() const { return pinned_; }
+  uint64_t cluster_id() const { return pinned_.cluster_id; }
+  uint64_t hash_seed() const { return hash_seed_; }  // 0 from a node of release 0.2.0.
 
-  // By id, from kFirstShard.
+  // By id. A cut of all shards has each from kFirstShard.
   std::vector<Shard>& shards() { return shards_; }
+
+  Status CheckShardsAreReadable() const;
 
   // Returns the error for a shard all of whose replicas have failed.
   static Status MakeUnreadableError(const Shard& shard);
@@ -80,26 +89,26 @@ class ClusterCut {
   // Returns when no request is pending. Callbacks may send further requests.
   void WaitForReplies();
 
+  // Returns when a request has ended. Requires a pending one.
+  void WaitForReply();
+
+  // Keeps the cut pinned while nothing waits for replies. Call it about twice a second.
+  void KeepAlive();
+
  private:
   struct PendingRequest {
     Replica* replica;
     ReplyCallback done;
   };
 
-  ClusterCut(std::unique_ptr<ClientContext> context, Duration timeout)
-      : context_(std::move(context)), timeout_(timeout) {}
+  ClusterCut(std::unique_ptr<ClientContext> context, Duration timeout, PinnedCut pinned, Role role)
+      : context_(std::move(context)), timeout_(timeout), pinned_(std::move(pinned)), role_(role) {}
 
-  static Result<std::unique_ptr<ClusterCut>> PinAndDescribe(Session& session,
-                                                            const ShardFilter& is_selected,
-                                                            AwaitedReplicas awaited);
-
-  void AddShard(const pb::StatusReply& status, const pb::GroupStatus& group, uint64_t cut_id,
-                const ClientConfig& config);
-  Status Connect(const pb::StatusReply& status, NodeId node_id, ClientConfig config);
+  void AddShard(const pb::BeginScanReply::Shard& pinned, const ClientConfig& config);
+  Status Connect(const pb::ReplicaLocation& replica, ClientConfig config);
   void DescribeShards(AwaitedReplicas awaited);
   void StartMinorityTimeout(Shard& shard);
   bool IsMissingOnAnyReplica() const;
-  Status CheckShardsAreReadable() const;
   void RequestAuditPart(Replica& replica, std::string received, AuditCallback done);
   void SendWithTimeout(Replica& replica, pb::CutRequest request, Duration timeout,
                        ReplyCallback done);
@@ -111,8 +120,10 @@ class ClusterCut {
 
   std::unique_ptr<ClientContext> context_;
   const Duration timeout_;
+  const PinnedCut pinned_;
+  const Role role_;
   std::map<NodeId, std::unique_ptr<AsyncClient>> clients_;
-  uint64_t cluster_id_ = 0;
+  uint64_t hash_seed_ = 0;
   std::vector<Shard> shards_;
   std::map<uint64_t, PendingRequest> pending_requests_;
   uint64_t last_request_id_ = 0;

@@ -3,204 +3,251 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
 #include "base/trash_path.h"
 #include "cli/cut/partial_layout.h"
-#include "client/scans/scan_frontier.h"
-#include "protocol/page.h"
 
 namespace ridgeway {
 namespace {
 
-// Hides the round trip, and bounds what a client request waits behind on the replica.
+// Hides the round trip to each of two followers.
 constexpr size_t kMaxRequestCountPerShard = 4;
+// Those that are requested or unread, at 256 KiB each.
+constexpr size_t kMaxPageCount = 256;
 
-pb::CutRequest MakeWalkRequest(const ScanRange& range) {
-  pb::CutRequest request;
-  AppendRequest({.operation = Operation::kWalk,
-                 .path = range.path,
-                 .cursor = {range.directory_id, range.hash, range.name, range.last_hash}},
-                *request.mutable_walk());
-  return request;
-}
+using Relation = ScanSelector::Relation;
 
 Status MakeDamageError(std::string_view path, std::string_view problem) {
   return Status(ErrorCode::kCorruption,
                 fmt::format("{} {}; run 'ridgeway admin check'", QuoteText(path), problem));
 }
 
-// A partition is started when the walk reaches its directory's entry. That gives the order of the
-// visits, and shows that each partition is reachable.
-class CutWalker {
- public:
-  CutWalker(ClusterCut& cut, CutVisitor visit) : cut_(cut), visit_(visit) {
-    for (ClusterCut::Shard& shard : cut.shards()) {
-      shards_.push_back({.shard = &shard});
-      for (const pb::Route& route : shard.partitions) {
-        unstarted_partitions_[route.directory_id()].push_back(&route);
-      }
-    }
+ScanRange GetPartitionRange(const pb::Route& route, const std::string& path) {
+  return {.path = path,
+          .directory_id = route.directory_id(),
+          .hash = route.first_hash(),
+          .last_hash = route.last_hash()};
+}
+
+// A visit removes a directory from PartialLayout::ancestor_paths.
+Status VisitMissingAncestors(std::string_view prefix, PartialLayout& layout, CutVisitor visit) {
+  std::vector<std::string_view> missing_paths;
+  for (std::string_view path = prefix; layout.ancestor_paths.erase(std::string(path)) > 0;
+       path = GetParentPath(path)) {
+    missing_paths.push_back(path);
+    layout.incomplete_paths.emplace(GetParentPath(path));
   }
-
-  Status Run() {
-    error_ = StartPartitions(kRootId, "/");
-    for (const ClusterCut::Shard& shard : cut_.shards()) {
-      const EntryId root_id = GetTrashRootId(shard.id);
-      if (!error_.ok() || !unstarted_partitions_.contains(root_id)) continue;
-      error_ = StartPartitions(root_id, FormatTrashRootPath(shard.id));
-    }
-    cut_.WaitForReplies();
-    if (!error_.ok() || unstarted_partitions_.empty()) return error_;
-    return MakeDamageError("/", fmt::format("does not lead to the partition of directory {}",
-                                            unstarted_partitions_.begin()->first));
+  for (auto path = missing_paths.rbegin(); path != missing_paths.rend(); ++path) {
+    RIDGEWAY_RETURN_IF_ERROR(
+        visit(GetParentPath(*path), GetBaseName(*path), {.type = EntryType::kDirectory}));
   }
-
-  // Starts each partition at its own prefix, after all partitions with fewer components.
-  Status RunPartial(PartialLayout& layout) {
-    partial_layout_ = &layout;
-    for (const auto& [depth, routes] : layout.partitions_by_depth) {
-      for (const pb::Route& route : routes) {
-        if (error_.ok()) error_ = VisitMissingAncestors(route.prefix());
-        StartPartition(route, route.prefix());
-      }
-      cut_.WaitForReplies();
-    }
-    return error_;
-  }
-
- private:
-  struct ShardWalk {
-    ClusterCut::Shard* shard = nullptr;
-    ScanFrontier frontier;
-    size_t request_count = 0;
-    size_t next_replica_index = 0;
-  };
-
-  void StartPartition(const pb::Route& route, const std::string& path) {
-    ShardWalk& walk = shards_.at(route.shard() - kFirstShard);
-    walk.frontier.PushRange({.path = path,
-                             .directory_id = route.directory_id(),
-                             .hash = route.first_hash(),
-                             .last_hash = route.last_hash()});
-    RequestPages(walk);
-  }
-
-  // A visit removes a directory from PartialLayout::ancestor_paths.
-  Status VisitMissingAncestors(std::string_view prefix) {
-    std::vector<std::string_view> missing_paths;
-    for (std::string_view path = prefix;
-         partial_layout_->ancestor_paths.erase(std::string(path)) > 0; path = GetParentPath(path)) {
-      missing_paths.push_back(path);
-      partial_layout_->incomplete_paths.emplace(GetParentPath(path));
-    }
-    for (auto path = missing_paths.rbegin(); path != missing_paths.rend(); ++path) {
-      RIDGEWAY_RETURN_IF_ERROR(
-          visit_(GetParentPath(*path), GetBaseName(*path), {.type = EntryType::kDirectory}));
-    }
-    return Status();
-  }
-
-  Status FollowContinuation(ShardWalk& walk, const ScanRange& range, ScanRange rest) {
-    if (partial_layout_ != nullptr) {
-      const bool is_other_partition = rest.directory_id != range.directory_id &&
-                                      partial_layout_->boundary_ids.contains(rest.directory_id);
-      if (is_other_partition) return Status();
-    } else if (unstarted_partitions_.contains(rest.directory_id)) {
-      return StartPartitions(rest.directory_id, rest.path);
-    }
-    walk.frontier.PushRange(std::move(rest));
-    return Status();
-  }
-
-  Status StartPartitions(EntryId directory_id, const std::string& path) {
-    const auto fragments = unstarted_partitions_.extract(directory_id);
-    if (fragments.empty()) return MakeDamageError(path, "has no partition");
-    uint64_t hash_count = 0;
-    for (const pb::Route* route : fragments.mapped()) {
-      hash_count += uint64_t{route->last_hash()} - route->first_hash() + 1;
-      StartPartition(*route, path);
-    }
-    if (hash_count == uint64_t{kMaxNameHash} + 1) return Status();
-    return MakeDamageError(path, "has a gap or an overlap in its fragments");
-  }
-
-  // Alternates between the followers. Returns the leader only if they have all failed.
-  static ClusterCut::Replica* ChooseReplica(ShardWalk& walk) {
-    std::vector<ClusterCut::Replica>& replicas = walk.shard->replicas;
-    const size_t follower_count = replicas.size() - 1;
-    for (size_t attempt = 0; attempt < follower_count; ++attempt) {
-      ClusterCut::Replica& follower = replicas[walk.next_replica_index++ % follower_count];
-      if (follower.failure.ok()) return &follower;
-    }
-    return replicas.back().failure.ok() ? &replicas.back() : nullptr;
-  }
-
-  void RequestPages(ShardWalk& walk) {
-    while (error_.ok() && !walk.frontier.IsEmpty() &&
-           walk.request_count < kMaxRequestCountPerShard) {
-      ClusterCut::Replica* replica = ChooseReplica(walk);
-      if (replica == nullptr) {
-        error_ = ClusterCut::MakeUnreadableError(*walk.shard);
-        return;
-      }
-      const ScanRange range = walk.frontier.PopRange(kMaxRequestCountPerShard - walk.request_count);
-      ++walk.request_count;
-      cut_.SendRequest(
-          *replica, MakeWalkRequest(range),
-          [this, &walk, range](const Result<pb::CutReply>& reply) { OnReply(walk, range, reply); });
-    }
-  }
-
-  void OnReply(ShardWalk& walk, const ScanRange& range, const Result<pb::CutReply>& reply) {
-    --walk.request_count;
-    if (!error_.ok()) return;
-    if (!reply.ok()) {
-      walk.frontier.PushRange(range);
-    } else if (Status status = VisitPage(walk, range, reply->page()); !status.ok()) {
-      error_ = std::move(status);
-    }
-    RequestPages(walk);
-  }
-
-  Status VisitPage(ShardWalk& walk, const ScanRange& range, std::string_view page) {
-    std::string directory = range.path;
-    PageItem item;
-    for (ByteReader reader(page); !reader.empty();) {
-      if (!DecodePageItem(reader, item)) return MakeDamageError(range.path, "has a malformed page");
-      if (item.kind == PageItem::Kind::kEntry) {
-        RIDGEWAY_RETURN_IF_ERROR(visit_(directory, item.text, item.entry));
-        if (partial_layout_ != nullptr && item.entry.is_directory()) {
-          partial_layout_->ancestor_paths.erase(JoinPath(directory, item.text));
-        }
-      } else if (item.kind == PageItem::Kind::kDirectory) {
-        directory = JoinPath(range.path, item.text);
-      } else if (item.kind == PageItem::Kind::kContinuation) {
-        RIDGEWAY_RETURN_IF_ERROR(
-            FollowContinuation(walk, range, GetContinuationRange(range, item)));
-      }
-    }
-    return Status();
-  }
-
-  ClusterCut& cut_;
-  CutVisitor visit_;
-  std::vector<ShardWalk> shards_;
-  std::map<EntryId, std::vector<const pb::Route*>> unstarted_partitions_;
-  PartialLayout* partial_layout_ = nullptr;
-  Status error_;
-};
+  return Status();
+}
 
 }  // namespace
 
-Status WalkCut(ClusterCut& cut, CutVisitor visit) { return CutWalker(cut, visit).Run(); }
+CutWalker::CutWalker(ClusterCut& cut, pb::ScanFilter filter)
+    : cut_(cut), filter_(std::move(filter)), selector_(cut.pinned().subtree_path, filter_) {
+  for (ClusterCut::Shard& shard : cut.shards()) shards_[shard.id].shard = &shard;
+}
 
+void CutWalker::StartSubtree(bool includes_trash) {
+  const std::string& root_path = cut_.pinned().subtree_path;
+  EntryId root_id = 0;  // If it is a boundary.
+  for (const ClusterCut::Shard& shard : cut_.shards()) {
+    for (const pb::Route& route : shard.partitions) {
+      unstarted_partitions_[route.directory_id()].push_back(&route);
+      if (route.prefix() == root_path) root_id = route.directory_id();
+    }
+  }
+  if (const ShardId entry_shard = cut_.pinned().shards.entry_shard(); entry_shard != 0) {
+    return root_id != 0 ? StartFragments(root_id, root_path)
+                        : PushRange(shards_.at(entry_shard), {.path = root_path});
+  }
+  expects_all_partitions_ = includes_trash && IsRootPath(root_path);
+  if (!IsTrashPath(root_path)) StartFragments(kRootId, "/");
+  if (!includes_trash && !IsTrashPath(root_path)) return;
+  for (const auto& [shard, walk] : shards_) {
+    const std::string path = FormatTrashRootPath(shard);
+    if (unstarted_partitions_.contains(GetTrashRootId(shard)) &&
+        selector_.GetScope(path).relation != Relation::kUnrelated) {
+      StartFragments(GetTrashRootId(shard), path);
+    }
+  }
+}
+
+void CutWalker::StartPartition(const pb::Route& route,
+                               const absl::flat_hash_set<EntryId>& boundary_ids) {
+  boundary_ids_ = &boundary_ids;
+  PushRange(shards_.at(route.shard()), GetPartitionRange(route, route.prefix()));
+}
+
+void CutWalker::StartFragments(EntryId directory_id, const std::string& path) {
+  uint64_t hash_count = 0;
+  if (const auto fragments = unstarted_partitions_.extract(directory_id)) {
+    for (const pb::Route* route : fragments.mapped()) {
+      hash_count += uint64_t{route->last_hash()} - route->first_hash() + 1;
+      PushRange(shards_.at(route->shard()), GetPartitionRange(*route, path));
+    }
+  }
+  if (hash_count == uint64_t{kMaxNameHash} + 1 || !error_.ok()) return;
+  error_ = MakeDamageError(
+      path, hash_count == 0 ? "has no partition" : "has a gap or an overlap in its fragments");
+}
+
+void CutWalker::PushRange(ShardWalk& walk, ScanRange range) {
+  walk.frontier.PushRange(std::move(range));
+  ScheduleShard(walk);
+}
+
+void CutWalker::ScheduleShard(ShardWalk& walk) {
+  if (walk.frontier.IsEmpty() || walk.request_count == kMaxRequestCountPerShard) return;
+  if (!std::exchange(walk.is_scheduled, true)) scheduled_shards_.push_back(&walk);
+}
+
+// Alternates between the followers. Returns the leader only if they have all failed.
+ClusterCut::Replica* CutWalker::ChooseReplica(ShardWalk& walk) {
+  std::vector<ClusterCut::Replica>& replicas = walk.shard->replicas;
+  const size_t follower_count = replicas.size() - 1;
+  for (size_t attempt = 0; attempt < follower_count; ++attempt) {
+    ClusterCut::Replica& follower = replicas[walk.next_replica_index++ % follower_count];
+    if (follower.failure.ok()) return &follower;
+  }
+  return replicas.back().failure.ok() ? &replicas.back() : nullptr;
+}
+
+void CutWalker::RequestPages() {
+  while (error_.ok() && !scheduled_shards_.empty() &&
+         request_count_ + pages_.size() < kMaxPageCount) {
+    ShardWalk& walk = *scheduled_shards_.front();
+    scheduled_shards_.pop_front();
+    walk.is_scheduled = false;
+    ClusterCut::Replica* replica = ChooseReplica(walk);
+    if (replica == nullptr) {
+      error_ = ClusterCut::MakeUnreadableError(*walk.shard);
+      return;
+    }
+    const ScanRange range = walk.frontier.PopRange(kMaxRequestCountPerShard - walk.request_count);
+    pb::CutRequest request;
+    *request.mutable_filter() = filter_;
+    AppendRequest({.operation = Operation::kWalk,
+                   .path = range.path,
+                   .cursor = {range.directory_id, range.hash, range.name, range.last_hash}},
+                  *request.mutable_walk());
+    ++walk.request_count;
+    ++request_count_;
+    ScheduleShard(walk);
+    auto on_reply = [this, &walk, range](Result<pb::CutReply> reply) {
+      --walk.request_count;
+      --request_count_;
+      reply.ok() ? AddPage(walk, range, *std::move(reply)) : walk.frontier.PushRange(range);
+      ScheduleShard(walk);
+      RequestPages();
+    };
+    cut_.SendRequest(*replica, std::move(request), guard_.Wrap(std::move(on_reply)));
+  }
+}
+
+void CutWalker::AddPage(ShardWalk& walk, const ScanRange& range, pb::CutReply reply) {
+  CutPage page{.directory = range.path,
+               .hashes = {range.hash, range.last_hash},
+               .items = std::move(*reply.mutable_page()),
+               .is_filtered = reply.has_continuations()};
+  PageItem item;
+  for (ByteReader reader(page.is_filtered ? reply.continuations() : page.items); !reader.empty();) {
+    if (!DecodePageItem(reader, item)) {
+      error_ = MakeDamageError(range.path, "has a malformed page");
+      return;
+    }
+    if (item.kind != PageItem::Kind::kContinuation) continue;
+    if (item.text.empty()) page.hashes.last = item.cursor.hash;
+    FollowContinuation(walk, range, GetContinuationRange(range, item));
+  }
+  pages_.push_back(std::move(page));
+}
+
+void CutWalker::FollowContinuation(ShardWalk& walk, const ScanRange& range, ScanRange rest) {
+  if (selector_.GetScope(rest.path).relation == Relation::kUnrelated) return;
+  const bool is_subdirectory = rest.path.size() > range.path.size();
+  if (is_subdirectory && boundary_ids_ != nullptr && boundary_ids_->contains(rest.directory_id)) {
+    reached_boundary_ids_.push_back(rest.directory_id);
+  } else if (is_subdirectory && unstarted_partitions_.contains(rest.directory_id)) {
+    StartFragments(rest.directory_id, rest.path);
+  } else {
+    PushRange(walk, std::move(rest));
+  }
+}
+
+Result<std::optional<CutPage>> CutWalker::ReadPage() {
+  RequestPages();
+  while (error_.ok() && pages_.empty() && request_count_ > 0) cut_.WaitForReply();
+  RIDGEWAY_RETURN_IF_ERROR(error_);
+  if (!pages_.empty()) {
+    std::optional<CutPage> page = std::move(pages_.front());
+    pages_.pop_front();
+    return page;
+  }
+  if (!expects_all_partitions_ || unstarted_partitions_.empty()) return std::optional<CutPage>();
+  return MakeDamageError("/", fmt::format("does not lead to the partition of directory {}",
+                                          unstarted_partitions_.begin()->first));
+}
+
+Status CutWalker::VisitPage(const CutPage& page, const PageVisitor& visitor) const {
+  std::string directory = page.directory;
+  ScanSelector::Scope scope = selector_.GetScope(directory);
+  PageItem item;
+  for (ByteReader reader(page.items); !reader.empty();) {
+    if (!DecodePageItem(reader, item))
+      return MakeDamageError(page.directory, "has a malformed page");
+    if (item.kind == PageItem::Kind::kDirectory) {
+      directory = JoinPath(page.directory, item.text);
+      scope = selector_.GetScope(directory);
+    } else if (item.kind == PageItem::Kind::kTotals && page.is_filtered) {
+      visitor.visit_totals(directory, item.totals);
+    } else if (item.kind == PageItem::Kind::kEntry && scope.relation == Relation::kInside) {
+      RIDGEWAY_RETURN_IF_ERROR(visitor.visit_entry(directory, item.text, item.entry));
+    } else if (item.kind == PageItem::Kind::kEntry &&
+               selector_.IsSelected(scope, item.text, item.entry)) {
+      RIDGEWAY_RETURN_IF_ERROR(visitor.visit_root(directory, item.text, item.entry));
+    }
+  }
+  return Status();
+}
+
+Status CutWalker::VisitRemainingPages(const PageVisitor& visitor) {
+  while (true) {
+    RIDGEWAY_ASSIGN_OR_RETURN(page, ReadPage());
+    if (!page) return Status();
+    RIDGEWAY_RETURN_IF_ERROR(VisitPage(*page, visitor));
+  }
+}
+
+Status WalkCut(ClusterCut& cut, CutVisitor visit, pb::ScanFilter filter) {
+  CutWalker walker(cut, std::move(filter));
+  walker.StartSubtree(/*includes_trash=*/true);
+  return walker.VisitRemainingPages({visit});
+}
+
+// Starts each partition at its own prefix, after all partitions with fewer components.
 Result<std::set<std::string>> WalkPartialCut(ClusterCut& cut, CutVisitor visit) {
   RIDGEWAY_ASSIGN_OR_RETURN(layout, ReadPartialLayout(cut));
-  RIDGEWAY_RETURN_IF_ERROR(CutWalker(cut, visit).RunPartial(layout));
+  const auto visit_entry = [&, &ancestor_paths = layout.ancestor_paths](std::string_view directory,
+                                                                        std::string_view name,
+                                                                        const Entry& entry) {
+    if (entry.is_directory()) ancestor_paths.erase(JoinPath(directory, name));
+    return visit(directory, name, entry);
+  };
+  CutWalker walker(cut, {});
+  for (const auto& [depth, routes] : layout.partitions_by_depth) {
+    for (const pb::Route& route : routes) {
+      RIDGEWAY_RETURN_IF_ERROR(VisitMissingAncestors(route.prefix(), layout, visit));
+      walker.StartPartition(route, layout.boundary_ids);
+    }
+    RIDGEWAY_RETURN_IF_ERROR(walker.VisitRemainingPages({visit_entry}));
+  }
   return std::move(layout.incomplete_paths);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <set>
 #include <string>
@@ -13,7 +15,7 @@ namespace ridgeway {
 struct PartialLayout {
   // By the number of components of the prefix.
   std::map<size_t, std::vector<pb::Route>> partitions_by_depth;
-  std::set<EntryId> boundary_ids;
+  absl::flat_hash_set<EntryId> boundary_ids;
   // The prefixes and their ancestors, without the roots, which have no entry.
   std::set<std::string> ancestor_paths;
   // The known boundaries of which a skipped shard has some or all children, and the directories

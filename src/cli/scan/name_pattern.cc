@@ -1,10 +1,13 @@
 #include "cli/scan/name_pattern.h"
 
+#include <absl/strings/str_split.h>
 #include <fnmatch.h>
 #include <langinfo.h>
 #include <simdjson.h>
 
+#include <algorithm>
 #include <clocale>
+#include <vector>
 
 namespace ridgeway {
 
@@ -20,6 +23,12 @@ bool NamePattern::Matches(std::string_view name) const {
   // If the characters do not match, glibc 2.36 tries the bytes. These prefixes match only as
   // characters.
   return fnmatch(("?/" + pattern_).c_str(), std::string("\xc3\xa9/").append(name).c_str(), 0) == 0;
+}
+
+std::string NamePattern::GetRequiredSubstring() const {
+  const std::vector<std::string> literals =
+      absl::StrSplit(pattern_.substr(0, pattern_.find_first_of("[\\")), absl::ByAnyChar("*?"));
+  return std::ranges::max(literals, {}, &std::string::size);
 }
 
 }  // namespace ridgeway

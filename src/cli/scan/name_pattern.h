@@ -13,6 +13,9 @@ class NamePattern {
 
   bool Matches(std::string_view name) const;
 
+  // Returns text that each matching name contains.
+  std::string GetRequiredSubstring() const;
+
  private:
   std::string pattern_;
   bool is_utf8_ = false;  // Both the locale and the pattern.

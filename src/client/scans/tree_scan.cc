@@ -31,13 +31,22 @@ bool IsMissingDirectory(ErrorCode error) {
   return error == ErrorCode::kNotFound || error == ErrorCode::kNotDirectory;
 }
 
+struct ScanRequest {
+  Operation operation = Operation::kWalk;
+  WalkFilter filter = WalkFilter::kAllEntries;
+  uint32_t server = 0;
+  uint64_t limit = 0;
+  ListPart part;            // Of the root's children.
+  std::string name_prefix;  // Requires kList.
+  bool stops_after_first_page = false;
+};
+
 // Shared with the calls in flight, which may outlive the AsyncScan.
 class TreeScan : public std::enable_shared_from_this<TreeScan> {
  public:
   TreeScan(ClientCore& core, std::string_view path, const ScanRequest& request)
-      : core_(core), request_(request), root_id_(request.root_id) {
-    Result<std::string> canonical_path =
-        root_id_ != 0 ? Result(std::string(path)) : NormalizePath(path);
+      : core_(core), request_(request) {
+    Result<std::string> canonical_path = NormalizePath(path);
     if (!canonical_path.ok()) {
       error_ = AddOperationName(request.operation, canonical_path.status());
       return;
@@ -48,13 +57,11 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
       error_ = AddOperationName(request.operation, hashes.status());
       return;
     }
-    frontier_.PushRange({.path = root_path_,
-                         .directory_id = root_id_,
-                         .hash = hashes->first,
-                         .last_hash = hashes->last});
+    frontier_.PushRange({.path = root_path_, .hash = hashes->first, .last_hash = hashes->last});
   }
 
   const DiskUsage& usage() const { return usage_; }
+  bool has_unread_ranges() const { return !frontier_.IsEmpty(); }
 
   void ReadPage(ResultCallback<EntryPage> done) {
     RIDGEWAY_CHECK(!reader_);
@@ -88,7 +95,10 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   }
 
   bool IsLimitReached() const { return request_.limit != 0 && entry_count_ >= request_.limit; }
-  bool HasRanges() const { return error_.ok() && !IsLimitReached() && !frontier_.IsEmpty(); }
+  bool HasRanges() const {
+    return error_.ok() && !IsLimitReached() && !frontier_.IsEmpty() &&
+           !(request_.stops_after_first_page && received_bytes_ > 0);
+  }
   bool HasResult() const {
     return !pages_.empty() || !error_.ok() || (call_count_ == 0 && !HasRanges());
   }
@@ -203,24 +213,17 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
                            {.error = ErrorCode::kUnavailable, .payload = kClusterReplacedMessage});
     }
     if (reply.error == ErrorCode::kOk && std::exchange(range.needs_root_check, false)) {
-      if (++range.miss_count < kMaxMissCount) {
-        frontier_.PushRange(std::move(range));
-      } else if (request_.observer != nullptr) {
-        request_.observer->OnDirectoryMissing(range.path);
-      }
+      if (++range.miss_count < kMaxMissCount) frontier_.PushRange(std::move(range));
       return Status();
     }
     if (reply.error == ErrorCode::kOk) {
       RecordPageSize(reply.payload.size());
       return DecodePage(range, reply.payload) ? Status() : MakeMalformedReplyError(call);
     }
-    if (IsMissingDirectory(reply.error)) {
-      if (range.path != root_path_ && !std::exchange(range.needs_root_check, true)) {
-        frontier_.PushRange(std::move(range));
-        return Status();
-      }
-      if (request_.observer != nullptr && root_id_ != 0)
-        request_.observer->OnDirectoryMissing(root_path_);
+    if (IsMissingDirectory(reply.error) && range.path != root_path_ &&
+        !std::exchange(range.needs_root_check, true)) {
+      frontier_.PushRange(std::move(range));
+      return Status();
     }
     // The timeout counts while the reader waits. A blocking client's loop does not run otherwise.
     const bool was_prefetched = !reader_ || call.progress.started_at < read_started_at_;
@@ -245,11 +248,6 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
                                                                  : JoinPath(directory, item.text),
                           std::move(item.entry)});
           ++entry_count_;
-          if (request_.observer != nullptr && page.back().entry.is_directory()) {
-            request_.observer->OnDirectoryFound(JoinPath(directory, item.text),
-                                                page.back().entry.id);
-            if (request_.filter != WalkFilter::kAllEntries) page.pop_back();
-          }
           break;
         case PageItem::Kind::kDirectory:
           directory = JoinPath(range.path, item.text);
@@ -266,8 +264,6 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
           break;
         case PageItem::Kind::kWalkRoot:
           root_id_ = item.cursor.directory_id;
-          if (request_.observer != nullptr)
-            request_.observer->OnDirectoryFound(root_path_, root_id_);
           break;
       }
     }
@@ -328,21 +324,23 @@ std::unique_ptr<AsyncScan> CreateWalkScan(ClientCore& core, std::string_view pat
                   .part = options.part});
 }
 
-std::unique_ptr<AsyncScan> CreateScan(ClientCore& core, std::string_view path,
-                                      const ScanRequest& request) {
-  return std::make_unique<ScanHandle>(core, path, request);
-}
-
-void CountDiskUsage(ClientCore& core, std::string_view path, ResultCallback<DiskUsage> done) {
-  CountDiskUsage(core, path, {.filter = WalkFilter::kTotalsOnly}, std::move(done));
-}
-
 // The pages have no entries, so the first one that is delivered is the end.
-void CountDiskUsage(ClientCore& core, std::string_view path, const ScanRequest& request,
-                    ResultCallback<DiskUsage> done) {
-  const auto scan = std::make_shared<TreeScan>(core, path, request);
+void CountDiskUsage(ClientCore& core, std::string_view path, ResultCallback<DiskUsage> done) {
+  const auto scan =
+      std::make_shared<TreeScan>(core, path, ScanRequest{.filter = WalkFilter::kTotalsOnly});
   scan->ReadPage([&usage = scan->usage(), done = std::move(done)](const Result<EntryPage>& page) {
     done(page.ok() ? Result(usage) : page.status());
+  });
+}
+
+void ReadSmallTree(ClientCore& core, std::string_view path, WalkFilter filter, uint32_t server,
+                   ResultCallback<std::optional<SmallTree>> done) {
+  const auto scan = std::make_shared<TreeScan>(
+      core, path, ScanRequest{.filter = filter, .server = server, .stops_after_first_page = true});
+  scan->ReadPage([&scan = *scan, done = std::move(done)](Result<EntryPage> page) {
+    if (!page.ok()) return done(page.status());
+    if (scan.has_unread_ranges()) return done(std::optional<SmallTree>());
+    done(std::optional(SmallTree{*std::move(page), scan.usage()}));
   });
 }
 

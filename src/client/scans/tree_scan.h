@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "protocol/frame.h"
@@ -15,34 +16,14 @@ std::unique_ptr<AsyncScan> CreateWalkScan(ClientCore& core, std::string_view pat
                                           const WalkOptions& options);
 void CountDiskUsage(ClientCore& core, std::string_view path, ResultCallback<DiskUsage> done);
 
-// Learns which directories a scan meets.
-class ScanObserver {
- public:
-  virtual ~ScanObserver() = default;
-  virtual void OnDirectoryFound(std::string_view path, EntryId id) = 0;
-  // The scan has missed entries of the directory, because it has left `path`.
-  virtual void OnDirectoryMissing(std::string_view path) = 0;
+// A tree that one page holds. So it has the state of one moment.
+struct SmallTree {
+  EntryPage entries;  // With absolute paths.
+  DiskUsage usage;    // Of all entries, whatever the filter.
 };
 
-struct ScanRequest {
-  Operation operation = Operation::kWalk;
-  // With kDirectories or kDirectoriesAndFilesOnServer, only `observer` gets the directories.
-  WalkFilter filter = WalkFilter::kAllEntries;
-  uint32_t server = 0;
-  uint64_t limit = 0;
-  // If set, the root must have this id, and its path must be canonical but may be long. Otherwise a
-  // walk reports its root to `observer` too.
-  EntryId root_id = 0;
-  ScanObserver* observer = nullptr;  // Not called after the scan has ended or is destroyed.
-  ListPart part;                     // Of the root's children.
-  std::string name_prefix;           // Requires kList.
-};
-
-std::unique_ptr<AsyncScan> CreateScan(ClientCore& core, std::string_view path,
-                                      const ScanRequest& request);
-
-// Requires the filter kTotalsOnly or kDirectories.
-void CountDiskUsage(ClientCore& core, std::string_view path, const ScanRequest& request,
-                    ResultCallback<DiskUsage> done);
+// Reads the first page of a walk. Delivers nothing if further pages would follow.
+void ReadSmallTree(ClientCore& core, std::string_view path, WalkFilter filter, uint32_t server,
+                   ResultCallback<std::optional<SmallTree>> done);
 
 }  // namespace ridgeway

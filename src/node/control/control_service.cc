@@ -14,6 +14,7 @@
 #include "node/control/ordered_steps.h"
 #include "node/control/quota_gateway.h"
 #include "node/control/route_service.h"
+#include "node/control/scan_gateway.h"
 #include "node/dashboard/dashboard.h"
 #include "node/reporting/top_report.h"
 #include "node/rpc/controller_call.h"
@@ -64,6 +65,20 @@ std::string SerializeReply(const pb::ControlReply& reply, const Principal& recip
   return bound_reply.SerializeAsString();
 }
 
+// Returns nothing if `principal` may not send `request`. Of a sender without the admin role, it
+// keeps only the fields that the operation needs.
+std::optional<pb::ControlRequest> AuthorizeRequest(const Principal& principal,
+                                                   pb::ControlRequest request) {
+  if (principal.role == Role::kAdmin) {
+    if (request.ByteSizeLong() > 0) request.set_credential(principal.name);
+    return request;
+  }
+  if (!MayReadQuota(principal, request)) return AuthorizeScanRequest(principal, request);
+  pb::ControlRequest quota_read;
+  quota_read.mutable_quota()->set_path(request.quota().path());
+  return quota_read;
+}
+
 // Returns a callback that passes its result to `done` as the field `get_field` of a ControlReply.
 template <typename Reply, typename Callback>
 auto WrapReply(Reply* (pb::ControlReply::*get_field)(), Callback done) {
@@ -104,19 +119,16 @@ void ControlService::HandleFrame(const ClientOrigin& origin, std::string_view fr
     Respond(origin, id, AnswerRouteQuery(dependencies_.copy, principal, request.route_query()));
   } else if (request.has_locate()) {
     Respond(origin, id, LocatePath(dependencies_.copy, principal, request.locate()));
-  } else if (principal.role != Role::kAdmin && !MayReadQuota(principal, request)) {
+  } else if (const std::optional<pb::ControlRequest> authorized =
+                 AuthorizeRequest(principal, std::move(request));
+             !authorized) {
     Respond(origin, id,
             Status(ErrorCode::kPermissionDenied,
                    fmt::format("credential {} lacks the admin role", QuoteText(principal.name))));
   } else if (origin.connection_id == 0) {
     Respond(origin, id, Status(ErrorCode::kInvalidArgument, "an admin request must use TCP"));
-  } else if (principal.role != Role::kAdmin) {
-    pb::ControlRequest quota_read;  // No other field of the client is kept or forwarded.
-    quota_read.mutable_quota()->set_path(request.quota().path());
-    StartAdminRequest(origin, frame_request, quota_read);
   } else {
-    if (!frame_request.payload.empty()) request.set_credential(principal.name);
-    StartAdminRequest(origin, frame_request, request);
+    StartAdminRequest(origin, frame_request, *authorized);
   }
 }
 
@@ -128,7 +140,7 @@ void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request
     return Respond(origin, key.second,
                    Status(ErrorCode::kUnavailable, "this node has no cluster map yet"));
   }
-  // Readers of quotas must not lock out the administrators.
+  // Readers of quotas and scans must not lock out the administrators.
   const size_t max_count =
       kMaxActiveRequestCount / (origin.principal->role == Role::kAdmin ? 1 : 2);
   // The requests for one shard, which may be down, take at most half of what the others leave.
@@ -224,6 +236,9 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
           .ServeRequest(request, timeout, std::move(done));
     case pb::ControlRequest::kRecordRestore:
       return done(pb::ControlReply());
+    case pb::ControlRequest::kBeginScan:
+      return ScanGateway{loop_, dependencies_.copy, dependencies_.executor}.BeginScan(
+          request.begin_scan(), request.credential(), timeout, std::move(done));
     case pb::ControlRequest::kCut:
       return ReadCut(request.cut(), std::move(done));
     case pb::ControlRequest::kScrub:

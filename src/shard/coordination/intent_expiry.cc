@@ -29,7 +29,7 @@ void IntentExpiry::AbortExpiredIntents() {
   if (const pb::Intent* import = intents.import(); import != nullptr && !HasAllChunks(*import)) {
     check_intent(*import, kMaxChunkInterval + 4 * commands_.commit_latency());
   }
-  intents.VisitLocks("/", LockScope::kPath, [&](const pb::Intent& intent, std::string_view) {
+  intents.VisitLocks("/", LockScope::kSubtree, [&](const pb::Intent& intent, std::string_view) {
     if (intent.subtree().action() == pb::SubtreeIntent::PIN) {
       check_intent(intent, intent.subtree().lifetime_ms() * 1ms);
     }

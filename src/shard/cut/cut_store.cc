@@ -7,54 +7,22 @@
 #include <utility>
 
 #include "base/path.h"
-#include "namespace/operations/scan.h"
 #include "protocol/message_parts.h"
-#include "protocol/page.h"
+#include "protocol/scan_selector.h"
 #include "shard/cut/audit.h"
 #include "shard/recovery/inventory.h"
 
 namespace ridgeway {
 namespace {
 
+// Scans, which any reader can start, have their own limit, so that they displace no backup.
 constexpr size_t kMaxCutCount = 4;
+constexpr size_t kMaxScanCutCount = 32;
 constexpr size_t kMaxPinResultCount = 64;
 constexpr Duration kUnusedTimeout = 10s;
 constexpr Duration kIdleTimeout = 60s;
 // A running backup or check sends a keep-alive request every second.
 constexpr Duration kAbandonedCutAge = 3s;
-
-bool HasAttributes(std::string_view page) {
-  PageItem item;
-  for (ByteReader reader(page); !reader.empty() && DecodePageItem(reader, item);) {
-    if (!item.entry.attribute_block.empty()) return true;
-  }
-  return false;
-}
-
-Result<pb::CutReply> Walk(const Namespace& name_space, std::string_view encoded) {
-  ByteReader reader(encoded);
-  Request request;
-  if (!DecodeRequest(reader, request) || request.operation != Operation::kWalk ||
-      !IsCanonicalPath(request.path)) {
-    return Status(ErrorCode::kInvalidArgument, "the walk request of a cut is malformed");
-  }
-  const Resolution resolution = name_space.Resolve({request.path, request.cursor.hash});
-  if (!resolution.found()) {
-    return Status(ErrorCode::kNotFound, fmt::format("the cut of shard {} has no directory {}",
-                                                    name_space.shard(), QuoteText(request.path)));
-  }
-  const bool accepts_attributes = std::exchange(request.accepts_attributes, true);
-  pb::CutReply reply;
-  ScanPage(name_space, GetOwnedRange(resolution), resolution.directory_id, request,
-           *reply.mutable_page());
-  // A backup of release 0.2.0 would turn each link into an empty file.
-  if (!accepts_attributes && HasAttributes(reply.page())) {
-    return Status(ErrorCode::kVersionMismatch,
-                  "the namespace has attributes, links or seals, which this command would omit; "
-                  "upgrade the command");
-  }
-  return reply;
-}
 
 pb::CutReply MakeAuditReply(std::string_view audit, uint64_t offset) {
   pb::CutReply reply;
@@ -71,15 +39,28 @@ CutStore::Cut::Cut(EventLoop& loop, const ShardState& state)
       live_tree(state.name_space.tree()) {}
 
 void CutStore::Pin(uint64_t cut_id, const ShardState& state) {
-  if (cuts_.size() >= kMaxCutCount) {
-    // Aborted attempts and killed backups leave cuts behind. The cut of a running backup stays.
-    const auto oldest = std::ranges::min_element(
-        cuts_, {}, [](const auto& item) { return item.second.last_request_time; });
-    if (oldest->second.last_request_time > loop_.Now() - kAbandonedCutAge) return;
-    cuts_.erase(oldest);
-  }
-  cuts_.try_emplace(cut_id, loop_, state);
+  const auto intent = state.intents.intents().find(cut_id);
+  const bool is_scan =
+      intent != state.intents.intents().end() && intent->second.subtree().has_scan_owner();
+  if (!TryMakeRoom(is_scan)) return;
+  Cut& cut = cuts_.try_emplace(cut_id, loop_, state).first->second;
+  if (is_scan) cut.scan_owner = intent->second.subtree().scan_owner();
   SetExpiry(cut_id, kUnusedTimeout);
+}
+
+// Aborted attempts and killed commands leave cuts behind. The cut of a running command stays.
+bool CutStore::TryMakeRoom(bool is_scan) {
+  size_t count = 0;
+  auto oldest = cuts_.end();
+  for (auto item = cuts_.begin(); item != cuts_.end(); ++item) {
+    if (item->second.scan_owner.has_value() != is_scan) continue;
+    if (count++ == 0 || item->second.last_request_time < oldest->second.last_request_time)
+      oldest = item;
+  }
+  if (count < (is_scan ? kMaxScanCutCount : kMaxCutCount)) return true;
+  if (oldest->second.last_request_time > loop_.Now() - kAbandonedCutAge) return false;
+  cuts_.erase(oldest);
+  return true;
 }
 
 void CutStore::RecordPinResult(uint64_t log_index, uint64_t cut_id) {
@@ -106,13 +87,16 @@ void CutStore::DropAllCuts() {
 }
 
 void CutStore::DropOldestCut() {
-  const auto& [cut_id, cut] = *cuts_.begin();
+  const auto scan = std::ranges::find_if(
+      cuts_, [](const auto& item) { return item.second.scan_owner.has_value(); });
+  const auto oldest = scan != cuts_.end() ? scan : cuts_.begin();
+  const auto& [cut_id, cut] = *oldest;
   spdlog::warn("event=cut_dropped shard={} cut={} reason=[the node is short of memory]",
                cut.image->shard, cut_id);
   memory_dropped_ids_.insert(cut_id);
-  if (memory_dropped_ids_.size() > kMaxCutCount)
+  if (memory_dropped_ids_.size() > kMaxCutCount + kMaxScanCutCount)
     memory_dropped_ids_.erase(memory_dropped_ids_.begin());
-  cuts_.erase(cuts_.begin());
+  cuts_.erase(oldest);
 }
 
 void CutStore::SetExpiry(uint64_t cut_id, Duration delay) {
@@ -122,6 +106,13 @@ void CutStore::SetExpiry(uint64_t cut_id, Duration delay) {
 void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& state,
                              CutCallback respond) {
   if (request.has_compare_log_index()) return respond(ComparePinResult(request));
+  if (const auto cut = cuts_.find(request.cut_id());
+      request.has_scan_owner() &&
+      (cut == cuts_.end() ? request.cut_id() == 0
+                          : cut->second.scan_owner != request.scan_owner())) {
+    return respond(Status(ErrorCode::kPermissionDenied,
+                          fmt::format("cut {} belongs to another credential", request.cut_id())));
+  }
   if (request.has_release()) {
     cuts_.erase(request.cut_id());
     return respond(pb::CutReply());
@@ -144,42 +135,57 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
   }
   if (found == cuts_.end()) {
     const bool is_pending = request.cut_id() > state.last_intent_id;
-    return respond(Status(
-        is_pending ? ErrorCode::kUnavailable : ErrorCode::kNotFound,
-        fmt::format(
-            "this replica of shard {} {} cut {}{}", request.shard(),
-            is_pending ? "has not applied" : "does not hold", request.cut_id(),
-            is_pending
-                ? ""
-                : "; it drops a cut when it restarts, is short of memory or holds four others")));
+    return respond(
+        Status(is_pending ? ErrorCode::kUnavailable : ErrorCode::kNotFound,
+               fmt::format("this replica of shard {} {} cut {}{}", request.shard(),
+                           is_pending ? "has not applied" : "does not hold", request.cut_id(),
+                           is_pending ? ""
+                                      : "; it drops a cut when it restarts, is short of memory or "
+                                        "holds too many others")));
   }
   Cut& cut = found->second;
   cut.last_request_time = loop_.Now();
   SetExpiry(request.cut_id(), kIdleTimeout);
   if (request.has_keep_alive()) return respond(pb::CutReply());
-  if (request.has_walk()) return respond(Walk(cut.name_space, request.walk()));
+  if (request.has_walk()) {
+    Result<CutScanner> scanner = CutScanner::Create(cut.name_space, request);
+    if (!scanner.ok()) return respond(scanner.status());
+    return scans_.Submit(*std::move(scanner), cut.image, std::move(respond));
+  }
   if (request.has_audit_offset() || request.has_inventory()) {
     return ReadReport(cut, request, std::move(respond));
   }
+  if (!request.has_quotas_after()) return respond(DescribeCut(cut, request));
   pb::CutReply reply;
-  const auto quota_partitions = cut.name_space.partitions().ListQuotas(request.quotas_after());
-  if (request.has_quotas_after()) {
-    for (const Partition* partition : quota_partitions)
-      *reply.add_quotas() = partition->DescribeQuota();
-    return respond(std::move(reply));
-  }
+  for (const Partition* partition : cut.name_space.partitions().ListQuotas(request.quotas_after()))
+    *reply.add_quotas() = partition->DescribeQuota();
+  respond(std::move(reply));
+}
+
+pb::CutReply CutStore::DescribeCut(const Cut& cut, const pb::CutRequest& request) const {
+  pb::CutReply reply;
   for (const auto& [log_index, cut_id] : pin_results_) {
     if (cut_id == request.cut_id()) reply.set_log_index(log_index);
   }
-  reply.set_has_quotas(!quota_partitions.empty());
-  reply.mutable_ids()->set_id_base(cut.name_space.id_base());
-  reply.mutable_ids()->set_max_id(cut.name_space.GetMaxId());
+  if (!cut.scan_owner) {
+    reply.set_has_quotas(!cut.name_space.partitions().ListQuotas("").empty());
+    reply.set_hash_seed(cut.name_space.hash_seed());
+    reply.mutable_ids()->set_id_base(cut.name_space.id_base());
+    reply.mutable_ids()->set_max_id(cut.name_space.GetMaxId());
+  }
+  const std::string subtree_path =
+      IsCanonicalPath(request.subtree_path()) ? request.subtree_path() : "/";
+  const ScanSelector selector(subtree_path, pb::ScanFilter::default_instance());
   for (const pb::Partition& partition : cut.image->metadata.space().partitions()) {
+    const std::string& prefix = partition.route().prefix();
+    if (selector.GetScope(prefix).relation == ScanSelector::Relation::kUnrelated) continue;
     pb::Route& route = *reply.add_partitions();
     route.set_directory_id(partition.route().directory_id());
     SetFragment(ToFragment(partition.route()), route);
+    if ((request.lists_prefixes() && !cut.scan_owner) || prefix == request.subtree_path())
+      route.set_prefix(prefix);
   }
-  respond(std::move(reply));
+  return reply;
 }
 
 void CutStore::ReadReport(const Cut& cut, pb::CutRequest request, CutCallback respond) {

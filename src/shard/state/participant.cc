@@ -7,6 +7,7 @@
 #include "namespace/moved_entries.h"
 #include "namespace/nesting.h"
 #include "namespace/quota.h"
+#include "shard/cut/scan_cuts.h"
 #include "shard/recovery/suspension.h"
 #include "shard/state/apply_command.h"
 #include "shard/state/quota_ceiling.h"
@@ -186,6 +187,10 @@ CommandResult CheckSubtree(const ShardState& state, const pb::Intent& intent, bo
   }
   CommandResult result;
   DescribeSubtree(state.name_space, subtree.prefix(), result.reply);
+  if (IsSubtreePin(subtree) && intent.transaction().coordinator() == state.shard() &&
+      !DescribeScanRoot(state.name_space, subtree.prefix(), result.reply)) {
+    return CommandResult::FromError(ErrorCode::kNotFound);
+  }
   if (const Partition* root = state.name_space.partitions().FindByKey({subtree.prefix(), 0});
       root != nullptr && root->prefix == subtree.prefix() && root->HasQuotaLimits()) {
     *result.reply.mutable_quota() = root->DescribeQuota();

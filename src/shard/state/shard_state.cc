@@ -53,6 +53,9 @@ bool ShardState::HasIntentOn(const Partition& partition, uint64_t max_id) const 
         if (intent.id() > max_id) return;
         if (intent.has_subtree()) {
           found |= HasPathPrefix(partition.prefix, intent.subtree().prefix());
+          // Only the pin of a scan also depends on the partition that contains its prefix.
+          found |= intent.subtree().has_scan_owner() &&
+                   name_space.partitions().FindByKey({intent.subtree().prefix(), 0}) == &partition;
           return;
         }
         const auto& path =

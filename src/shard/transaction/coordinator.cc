@@ -86,6 +86,7 @@ void Coordinator::StartCut(uint64_t number, const pb::BeginCutRequest& request,
       [this, &transaction](const pb::Decide& decide) {
         for (const pb::Participant& participant : decide.participants()) {
           transaction.reply.add_cut_ids(participant.intent_ids(0));
+          transaction.reply.add_cut_shards(participant.shard());
         }
         const std::set<ShardId>& shards = writes_.participants().suspected_shards();
         transaction.reply.mutable_silent_shards()->Add(shards.begin(), shards.end());

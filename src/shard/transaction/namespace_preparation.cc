@@ -7,6 +7,7 @@
 #include "namespace/moved_entries.h"
 #include "protocol/quota_messages.h"
 #include "shard/coordination/memory_reservation.h"
+#include "shard/cut/scan_cuts.h"
 #include "shard/state/apply_command.h"
 #include "shard/state/quota_ceiling.h"
 
@@ -31,6 +32,10 @@ pb::SubtreeIntent MakeSubtreeIntent(pb::SubtreeIntent::Action action, std::strin
   intent.set_limits_path_length(action == pb::SubtreeIntent::RENAME);
   intent.set_is_version_5(true);
   return intent;
+}
+
+bool PinsAllShards(const pb::SubtreeIntent& intent) {
+  return intent.action() == pb::SubtreeIntent::PIN && !IsSubtreePin(intent);
 }
 
 pb::SubtreeIntent MakeSourceSubtreeIntent(const Request& request, const pb::SourceIntent& source) {
@@ -102,6 +107,15 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb
                                            SourceDelegator& delegator, ParticipantMonitor& monitor,
                                            DecideCallback decide)
     : Preparation(context, id, std::move(decide)), delegator_(delegator), monitor_(monitor) {
+  const std::string& path = request.subtree_path();
+  pb::SubtreeIntent pin = MakeSubtreeIntent(pb::SubtreeIntent::PIN, path.empty() ? "/" : path);
+  pin.set_lifetime_ms(3 * monitor_.GetStepTimeout() / 1ms);
+  if (request.has_scan_owner()) pin.set_scan_owner(request.scan_owner());
+  if (IsSubtreePin(pin)) {
+    StartSubtree(std::move(pin),
+                 ListScanRootHints(context.state.name_space, context.node.cluster, path));
+    return;
+  }
   RouteList hints;
   for (ShardId shard = kFirstShard; shard <= request.shard_count(); ++shard) {
     if (std::ranges::count(request.skipped_shards(), shard) > 0) continue;
@@ -109,10 +123,8 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb
     hint.set_directory_id(kRootId);
     hint.set_shard(shard);
   }
-  pb::SubtreeIntent pin = MakeSubtreeIntent(pb::SubtreeIntent::PIN, "/");
   pin.set_shard_count(request.shard_count());
   *pin.mutable_skipped_shards() = request.skipped_shards();
-  pin.set_lifetime_ms(3 * monitor_.GetStepTimeout() / 1ms);
   StartSubtree(std::move(pin), hints);
 }
 
@@ -217,7 +229,7 @@ void NamespacePreparation::OnDestinationReply(ShardId shard, const pb::ShardRepl
 void NamespacePreparation::StartSubtree(pb::SubtreeIntent intent, const RouteList& root_hints) {
   ++open_step_count_;
   const bool needs_probe =
-      intent.action() == pb::SubtreeIntent::PIN || !monitor_.suspected_shards().empty() ||
+      PinsAllShards(intent) || !monitor_.suspected_shards().empty() ||
       SubtreeDiscovery(root_hints).TakeNewShards().size() > kMaxUnprobedShardCount;
   subtrees_.push_back({std::move(intent), root_hints, SubtreeDiscovery(root_hints)});
   StartRound(subtrees_.back(), needs_probe ? Round::kProbe : Round::kPrepare);
@@ -228,7 +240,7 @@ void NamespacePreparation::StartRound(Subtree& subtree, Round round) {
   std::vector<ShardId> skipped_shards(subtree.intent.skipped_shards().begin(),
                                       subtree.intent.skipped_shards().end());
   for (const ShardId shard : monitor_.suspected_shards()) {
-    if (subtree.intent.action() != pb::SubtreeIntent::PIN) {
+    if (!PinsAllShards(subtree.intent)) {
       skipped_shards.push_back(shard);
     } else if (std::ranges::count(skipped_shards, shard) == 0) {
       return Refuse();
@@ -247,7 +259,7 @@ void NamespacePreparation::CallNewShards(Subtree& subtree) {
   if (subtree.round == Round::kPrepare) {
     request = MakePrepareRequest();
     *request.mutable_command()->mutable_prepare()->mutable_subtree() = subtree.intent;
-  } else if (subtree.round == Round::kProbe && subtree.intent.action() == pb::SubtreeIntent::PIN) {
+  } else if (subtree.round == Round::kProbe && PinsAllShards(subtree.intent)) {
     // A cut locks every shard, so each must first show that it can commit. A read needs no disk.
     request.mutable_command()->mutable_resolve_batch();
   } else {
@@ -264,6 +276,8 @@ void NamespacePreparation::CallNewShards(Subtree& subtree) {
 void NamespacePreparation::OnSubtreeReply(Subtree& subtree, ShardId shard,
                                           const pb::ShardReply& reply) {
   if (reply.timed_out()) monitor_.RecordTimeout(shard);
+  if (IsSubtreePin(subtree.intent) && reply.error() == static_cast<uint32_t>(ErrorCode::kNotFound))
+    return AbortSubtreePin();
   if (!AcceptVote(reply)) return;
   if (subtree.round == Round::kPrepare) GetIntentIds(shard).push_back(reply.id());
   if (subtree.round == Round::kVerifyPins && GetIntentIds(shard) != std::vector{reply.id()})
@@ -290,7 +304,8 @@ void NamespacePreparation::OnSubtreeReply(Subtree& subtree, ShardId shard,
 void NamespacePreparation::FinishRound(Subtree& subtree) {
   // A cut also serves to diagnose a damaged namespace, so its reader checks the tiling.
   const bool is_cut = subtree.intent.action() == pb::SubtreeIntent::PIN;
-  const bool is_complete = is_cut || subtree.discovery.IsComplete();
+  const bool is_complete = PinsAllShards(subtree.intent) || subtree.round == Round::kVerifyPins ||
+                           subtree.discovery.IsComplete();
   if (subtree.round == Round::kProbe && (is_complete || monitor_.suspected_shards().empty())) {
     RIDGEWAY_COVER("shard.subtree_probed");
     return StartRound(subtree, Round::kPrepare);
@@ -302,6 +317,7 @@ void NamespacePreparation::FinishRound(Subtree& subtree) {
     }
     return CallNewShards(subtree);
   }
+  if (is_cut && !is_complete) return AbortSubtreePin();
   if (is_cut && subtree.round == Round::kPrepare) return StartRound(subtree, Round::kVerifyPins);
   is_complete ? FinishStep() : Refuse();
 }
@@ -327,6 +343,10 @@ void NamespacePreparation::Refuse() {
                          fmt::join(monitor_.suspected_shards(), ", "));
   }
   Abort(std::move(decide), Status(ErrorCode::kUnavailable, cause));
+}
+
+void NamespacePreparation::AbortSubtreePin() {
+  Abort({}, Status(ErrorCode::kNotFound, "the known shards do not hold the whole subtree"));
 }
 
 void NamespacePreparation::FinishStep() {

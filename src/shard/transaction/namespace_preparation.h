@@ -24,7 +24,7 @@ class NamespacePreparation final : public Preparation {
                        SourceDelegator& delegator, ParticipantMonitor& monitor,
                        DecideCallback decide);
 
-  // A cut: locks the root on each shard.
+  // A cut: locks the root on each shard, or the subtree of a scan on the shards that hold it.
   NamespacePreparation(const ShardContext& context, const pb::TransactionId& id,
                        const pb::BeginCutRequest& request, SourceDelegator& delegator,
                        ParticipantMonitor& monitor, DecideCallback decide);
@@ -59,6 +59,7 @@ class NamespacePreparation final : public Preparation {
   // Returns true if `reply` is a vote to commit, and aborts otherwise.
   bool AcceptVote(const pb::ShardReply& reply);
   void Refuse();
+  void AbortSubtreePin();
   void FinishStep();
 
   SourceDelegator& delegator_;

@@ -13,7 +13,7 @@ void SubtreeDiscovery::AddShard(ShardId shard) {
 
 void SubtreeDiscovery::AddHints(const RouteList& hints) {
   for (const pb::Route& hint : hints) {
-    directories_.insert(hint.directory_id());
+    if (hint.directory_id() != 0) directories_.insert(hint.directory_id());
     AddShard(hint.shard());
   }
 }

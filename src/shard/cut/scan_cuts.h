@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/path.h"
+#include "base/time.h"
+#include "routing/cluster_view.h"
+#include "shard/state/apply_command.h"
+
+// The cuts of `du`, `find` and `export`, which need no admin role. See pb::BeginScanRequest.
+namespace ridgeway {
+
+inline constexpr uint32_t kScanCutFeatureVersion = 6;
+
+// Each holds the writes to its subtree for a few commits, so a coordinator spaces them.
+inline constexpr Duration kScanCutInterval = 50ms;
+
+// Unlike the pin of the whole namespace, it finds its shards as the rename of a directory does.
+inline bool IsSubtreePin(const pb::SubtreeIntent& intent) {
+  return intent.action() == pb::SubtreeIntent::PIN && !IsRootPath(intent.prefix());
+}
+
+// Returns the shards at which the discovery for a scan of the directory `path` starts: the local
+// one, and those that `cluster` names for other fragments.
+RouteList ListScanRootHints(const Namespace& name_space, const ClusterView& cluster,
+                            std::string_view path);
+
+// Adds to DescribeSubtree the boundaries that the partition which contains `path` has below it.
+// Returns false unless the shard has the first children of the directory `path`.
+bool DescribeScanRoot(const Namespace& name_space, std::string_view path, pb::ShardReply& reply);
+
+}  // namespace ridgeway

@@ -1,0 +1,56 @@
+#include "shard/cut/scan_queue.h"
+
+#include <algorithm>
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxJobCount = 64;
+constexpr Duration kSampleInterval = 50ms;
+// The replies to a backup alone stay below this utilization of the loop.
+constexpr double kUnpacedUtilization = 0.25;
+// At a utilization of 50%, a replica scans for a sixth of the time.
+constexpr double kPauseFactor = 20;
+// A page that has waited for an audit on its thread must not cause a long pause.
+constexpr Duration kMaxPause = 200ms;
+
+}  // namespace
+
+void ScanQueue::Submit(CutScanner scanner, std::shared_ptr<const ShardImage> image,
+                       CutCallback respond) {
+  if (jobs_.size() == kMaxJobCount) {
+    return respond(Status(ErrorCode::kUnavailable, "this replica has too many pages to scan"));
+  }
+  jobs_.push_back(
+      std::make_shared<Job>(Job{std::move(scanner), std::move(image), std::move(respond)}));
+  if (jobs_.size() == 1 && !pause_timer_.IsRunning()) StartNextJob();
+}
+
+void ScanQueue::StartNextJob() {
+  if (jobs_.empty()) return;
+  loop_.RunInBackground(
+      BackgroundExecutor::kScan,
+      [job = jobs_.front()] { job->reply = job->scanner.ScanPage(job->image->tree); },
+      guard_.Wrap([this, start_time = loop_.Now()] { FinishJob(start_time); }));
+}
+
+void ScanQueue::FinishJob(TimePoint start_time) {
+  const TimePoint now = loop_.Now();
+  if (now - sample_time_ >= kSampleInterval) {
+    const Duration busy_time = loop_.GetBusyTime();
+    loop_utilization_ = ToSeconds(busy_time - std::exchange(sampled_busy_time_, busy_time)) /
+                        ToSeconds(now - std::exchange(sample_time_, now));
+  }
+  const auto pause = std::chrono::duration_cast<Duration>(
+      (now - start_time) * kPauseFactor * (loop_utilization_ - kUnpacedUtilization));
+  const std::shared_ptr<Job> job = std::move(jobs_.front());
+  jobs_.pop_front();
+  if (pause > 0ns) {
+    pause_timer_.Start(std::min(pause, kMaxPause), [this] { StartNextJob(); });
+  } else {
+    StartNextJob();
+  }
+  job->respond(std::move(job->reply));
+}
+
+}  // namespace ridgeway

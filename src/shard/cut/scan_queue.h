@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "runtime/event_loop.h"
+#include "shard/cut/cut_scanner.h"
+#include "shard/replica.h"
+#include "shard/state/shard_image.h"
+
+namespace ridgeway {
+
+// Runs one replica's pages of scans in order, off the event loop. They share caches, memory
+// bandwidth and perhaps a core with that loop, so each is followed by a pause that grows with its
+// load.
+class ScanQueue {
+ public:
+  explicit ScanQueue(EventLoop& loop) : loop_(loop), pause_timer_(loop) {}
+
+  // Fails with unavailable if the queue is full.
+  void Submit(CutScanner scanner, std::shared_ptr<const ShardImage> image, CutCallback respond);
+
+ private:
+  struct Job {
+    CutScanner scanner;
+    std::shared_ptr<const ShardImage> image;
+    CutCallback respond;
+    Result<pb::CutReply> reply = pb::CutReply();
+  };
+
+  void StartNextJob();
+  void FinishJob(TimePoint start_time);
+
+  EventLoop& loop_;
+  std::deque<std::shared_ptr<Job>> jobs_;  // The first one runs, unless the timer does.
+  Timer pause_timer_;
+  TimePoint sample_time_;
+  Duration sampled_busy_time_{};
+  double loop_utilization_ = 0;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway
