@@ -133,13 +133,14 @@ class StandardWorkload : public Workload {
       background.AddArrivals(plan_.phases[phase].period, options_.rate * factor);
     }
     const Period cut = plan_.phases[kBlipCutPhase].period;
+    if (restarts) return AddRestart(cut);
     Schedule& schedule = generator_.schedule();
     schedule.AddEvent(cut.begin, [this](Duration) { generator_.clients().SetConnected(false); });
     schedule.AddEvent(cut.end, [this](Duration) { generator_.clients().SetConnected(true); });
-    if (restarts) AddRestart(cut);
   }
 
-  // Each new client sends a lookup within a second of the cut's end.
+  // The old clients may finish their calls until the middle of the cut: a call of a process that
+  // has exited cannot time out. Each new client sends a lookup within a second of the cut's end.
   void AddRestart(Period cut) {
     Schedule& schedule = generator_.schedule();
     schedule.AddEvent(cut.begin + cut.length() / 2,
