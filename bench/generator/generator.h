@@ -43,6 +43,9 @@ class Generator {
   Random& random() { return random_; }
   Measurements& measurements() { return measurements_; }
 
+  // See LinuxEventLoop::InhibitHalts.
+  void InhibitHalts() { loop_->InhibitHalts(); }
+
   // This process's part of a rate or a count of the whole run.
   double GetRateShare(double rate) const;
   uint64_t GetCountShare(uint64_t count) const;

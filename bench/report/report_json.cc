@@ -206,17 +206,20 @@ Json DescribeServer(const RunResult& result, const Series& writes) {
   // One machine's answers are only a part of what the CPU time paid for.
   const bool is_complete = result.generator_indexes.size() == result.options.generator_count;
   const double rate = ComputeRate(result.measurements.SumGoodput(), 0s, result.plan.duration());
-  Json description = {{"nodes", cluster.node_count},
-                      {"shards", cluster.shard_count},
-                      {"cpu_source", cluster.is_cpu_exact ? "kernel" : "status"},
-                      {"cores", RoundFigure(cores)},
-                      {"cpu_us_per_operation", MakeRatio(cores * 1e6, is_complete ? rate : 0)},
-                      {"resident_bytes", sum.resident_bytes},
-                      {"entry_replicas", cluster.entry_replica_count},
-                      {"resident_bytes_per_entry_replica",
-                       MakeRatio(static_cast<double>(sum.resident_bytes),
-                                 static_cast<double>(cluster.entry_replica_count))},
-                      {"max_write_pause_ms", cluster.max_write_pause_ms}};
+  Json description = {
+      {"nodes", cluster.node_count},
+      {"shards", cluster.shard_count},
+      {"cpu_source", cluster.is_cpu_exact ? "kernel" : "status"},
+      {"cores", RoundFigure(cores)},
+      {"cpu_us_per_operation", MakeRatio(cores * 1e6, is_complete ? rate : 0)},
+      {"spin_cores", MakeRatio(static_cast<double>(GetCounter(sum.counters, "spin_us")) / 1e6,
+                               sum.end_s - sum.begin_s)},
+      {"resident_bytes", sum.resident_bytes},
+      {"entry_replicas", cluster.entry_replica_count},
+      {"resident_bytes_per_entry_replica",
+       MakeRatio(static_cast<double>(sum.resident_bytes),
+                 static_cast<double>(cluster.entry_replica_count))},
+      {"max_write_pause_ms", cluster.max_write_pause_ms}};
   const uint64_t acknowledged_count =
       is_complete ? writes.latency.count() - writes.failed_count : 0;
   description["disk_write_bytes_per_write"] =

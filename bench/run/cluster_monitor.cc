@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <chrono>
+#include <filesystem>
+#include <fstream>
 #include <utility>
 
 #include "base/address.h"
 #include "base/host_resources.h"
 #include "client/control.h"
+#include "runtime/linux/loop/halt_inhibitor.h"
 
 namespace ridgeway::bench {
 namespace {
@@ -17,7 +20,8 @@ constexpr Duration kRouteTimeout = 1s;
 constexpr double kReturnWindowS = 300;
 
 struct ProcessUsage {
-  double cpu_seconds = 0;
+  double cpu_seconds = 0;  // Without `spin_us`.
+  uint64_t spin_us = 0;
   uint64_t resident_bytes = 0;
   uint64_t disk_write_bytes = 0;
 };
@@ -27,6 +31,22 @@ uint64_t TakeIncrease(uint64_t value, uint64_t& highest_value) {
   return value > highest_value ? value - std::exchange(highest_value, value) : 0;
 }
 
+// Returns the CPU time of the threads with which the process keeps its cores from halting.
+Duration ReadSpinTime(pid_t pid) {
+  Duration total{};
+  std::error_code error;
+  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), error), end;
+       task != end; task.increment(error)) {
+    std::string name;
+    int64_t cpu_time_ns = 0;
+    std::ifstream(task->path() / "comm") >> name;
+    if (name == HaltInhibitor::kThreadName)
+      std::ifstream(task->path() / "schedstat") >> cpu_time_ns;
+    total += cpu_time_ns * 1ns;
+  }
+  return total;
+}
+
 std::optional<ProcessUsage> ReadLocalUsage(const pb::NodeStatus& node) {
   const Result<Address> address = Address::Parse(node.address());
   const auto pid = static_cast<pid_t>(node.process().pid());
@@ -34,7 +54,9 @@ std::optional<ProcessUsage> ReadLocalUsage(const pb::NodeStatus& node) {
   const std::optional<Duration> cpu_time = ReadCpuTime(pid);
   const std::optional<uint64_t> resident_bytes = ReadResidentBytes(pid);
   if (!cpu_time || !resident_bytes) return std::nullopt;
-  return ProcessUsage{ToSeconds(*cpu_time), *resident_bytes, ReadDiskWriteBytes(pid).value_or(0)};
+  const Duration spin_time = ReadSpinTime(pid);
+  return ProcessUsage{ToSeconds(*cpu_time - spin_time), static_cast<uint64_t>(spin_time / 1us),
+                      *resident_bytes, ReadDiskWriteBytes(pid).value_or(0)};
 }
 
 }  // namespace
@@ -66,6 +88,8 @@ void ClusterMonitor::SampleNodes(ClusterInterval& interval) {
       interval.cpu_seconds_by_node[node.id()] =
           usage->cpu_seconds -
           std::exchange(cpu_seconds_by_pid_[node.process().pid()], usage->cpu_seconds);
+      interval.counters["spin_us"] +=
+          TakeIncrease(usage->spin_us, spin_us_by_pid_[node.process().pid()]);
       interval.resident_bytes += usage->resident_bytes;
       uint64_t& known_bytes = disk_write_bytes_by_pid_[node.process().pid()];
       interval.counters["disk_write_bytes"] += TakeIncrease(usage->disk_write_bytes, known_bytes);

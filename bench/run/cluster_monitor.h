@@ -56,6 +56,7 @@ class ClusterMonitor {
   std::map<ShardId, ShardPlacement> placements_by_shard_;
   std::map<uint32_t, double> cpu_seconds_by_pid_;
   std::map<uint32_t, uint64_t> disk_write_bytes_by_pid_;
+  std::map<uint32_t, uint64_t> spin_us_by_pid_;
   Duration steal_time_{};
   std::map<PartitionKey, LocationHistory> partitions_;
   ClusterObservation observation_;

@@ -53,8 +53,8 @@ class Runner {
     }
     for (uint64_t index = 0; index < process_count_; ++index) {
       RIDGEWAY_RETURN_IF_ERROR(children_.Start([&] {
-        if (placement.pins_processes) PinToCore(CountCores() - 1 - index % CountCores());
-        return RunProcess(index, clients.GetPart(index, process_count_), create_workload);
+        return RunProcess(index, clients.GetPart(index, process_count_), placement.pins_processes,
+                          create_workload);
       }));
     }
     PreferThroughput();  // This process shares the cores of the generators, and must not delay
@@ -82,10 +82,12 @@ class Runner {
   }
 
  private:
-  Result<std::string> RunProcess(uint64_t index, IndexRange clients,
+  Result<std::string> RunProcess(uint64_t index, IndexRange clients, bool is_pinned,
                                  const WorkloadFactory& create_workload) {
+    if (is_pinned) PinToCore(CountCores() - 1 - index % CountCores());
     PreferLowLatency();
     RIDGEWAY_ASSIGN_OR_RETURN(generator, Generator::Create(config_, options_, plan_, clients));
+    if (is_pinned) generator->InhibitHalts();
     const std::unique_ptr<Workload> workload = create_workload(*generator);
     RIDGEWAY_RETURN_IF_ERROR(workload->Prepare());
     PrefaultHeap(clients.size(), generator->GetRateShare(EstimateRequestRate(options_)) *

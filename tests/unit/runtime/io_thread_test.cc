@@ -203,7 +203,8 @@ TEST_F(IoThreadTest, WorksOnlyWhileTheNodeIsLoaded) {
   for (int round = 0; round < 2; ++round) {
     uint64_t offloaded_count = GetStatistics().offloaded_datagram_count;
     ASSERT_TRUE(RunLoopsUntil([&] {
-      node_loop->CountArrivals(1000);  // A slow build reaches no rate at which the loop batches.
+      // A slow build has too few senders for the loop to batch.
+      for (uint64_t sender = 0; sender < 1000; ++sender) node_loop->CountArrival(sender);
       SendFrames(32);
       return GetStatistics().offloaded_datagram_count > offloaded_count;
     }));

@@ -1,36 +1,46 @@
 #pragma once
 
+#include <bitset>
 #include <cstddef>
+#include <cstdint>
 
 #include "base/time.h"
 
 namespace ridgeway {
 
-// Decides when an event loop polls its sockets at a fixed interval instead of being woken by each
+// Decides for how long an event loop sleeps between two polls instead of being woken by each
 // packet. A wake-up costs more than a request, on both the waking and the woken thread, so batching
-// pays as soon as an interval collects a few requests. See journal/batching.md.
+// pays as soon as an interval collects a few requests. But it would slow a few synchronous clients,
+// however high their rate. So the interval grows with the number of distinct recent senders, which
+// batching does not change. See journal/design/batching-by-senders.md.
 class BatchPacer {
  public:
   // Zero, the default, disables batching.
-  void SetInterval(Duration interval) { interval_ = interval; }
+  void SetInterval(Duration interval) { max_interval_ = interval; }
 
-  void CountArrivals(size_t arrival_count) { arrival_count_ += arrival_count; }
+  // `sender` is any number that differs between most senders.
+  void CountArrival(uint64_t sender) {
+    constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+    senders_[sender * kGoldenRatio >> (64 - kSenderHashBits)] = true;
+  }
 
   // Records that the loop has polled its sockets at `now`.
   void RecordPoll(TimePoint now);
 
-  // Zero unless the arrival rate is high enough for batching.
-  Duration GetActiveInterval() const { return batching_window_count_ > 0 ? interval_ : Duration(); }
+  // From zero on a quiet loop to the argument of SetInterval.
+  Duration GetActiveInterval() const { return interval_; }
 
-  TimePoint GetNextPollTime() const { return poll_time_ + GetActiveInterval(); }
+  TimePoint GetNextPollTime() const { return poll_time_ + interval_; }
 
  private:
+  static constexpr int kSenderHashBits = 10;
+
+  Duration max_interval_{};
   Duration interval_{};
   TimePoint poll_time_;
   TimePoint window_start_;
-  TimePoint backoff_end_;
-  size_t arrival_count_ = 0;          // In the current window.
-  size_t batching_window_count_ = 0;  // Consecutive, including the current one.
+  std::bitset<1 << kSenderHashBits> senders_;  // Of the current window.
+  double sender_count_ = 0;                    // The decaying maximum of the windows' counts.
 };
 
 }  // namespace ridgeway

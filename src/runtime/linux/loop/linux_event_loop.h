@@ -48,10 +48,15 @@ class LinuxEventLoop : public EventLoop {
   // flushed first, and the iteration then waits for no event.
   virtual void RunOnce(Duration max_wait) = 0;
 
-  // Lets the loop poll at most once per `interval` while CountArrivals shows a high request rate.
+  // Lets the loop poll at most once per `interval` while CountArrival shows many senders.
   // Packets, timers and posted tasks then wait for up to `interval`. Zero, the default, is off.
   virtual void EnableBatching(Duration interval) = 0;
-  virtual void CountArrivals(size_t frame_count) = 0;
+  // `sender` is any number that differs between most senders.
+  virtual void CountArrival(uint64_t sender) = 0;
+
+  // Keeps the core from halting while the loop batches. The calling thread must be pinned to a core
+  // of its own, and must be the one that runs the loop.
+  virtual void InhibitHalts() = 0;
 
   // Tells the loop that a watcher left input unread, so the next poll does not wait for a batch.
   virtual void ReportBacklog() = 0;

@@ -140,7 +140,10 @@ void IoThread::PublishReplies() {
 // An active thread polls at an interval, so that neither a client nor the loop has to wake it.
 void IoThread::RunWorker(const IoThreadOptions& options) {
   PreferLowLatency();
-  if (options.core_index) PinToCore(*options.core_index);
+  if (options.core_index) {
+    PinToCore(*options.core_index);
+    thread_loop_->InhibitHalts();
+  }
   thread_loop_->EnableBatching(options.poll_interval);
   while (!worker_.is_stopping) {
     const bool has_requests = ReceiveRequests();
@@ -177,11 +180,11 @@ bool IoThread::ReceiveRequests() {
     has_full_batch |= batch->summary.datagram_count == ReceiveQueue::kBatchSize;
     datagram_count += batch->summary.datagram_count;
     busy_time += batch->io_time;
+    batch->CountArrivals(*thread_loop_);
     input.ring.Push();
   }
   if (datagram_count == 0) return false;
   eventfd_write(request_event_.get(), 1);
-  thread_loop_->CountArrivals(datagram_count);
   AddBusyTime(busy_time);
   return has_full_batch;
 }

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "runtime/linux/loop/linux_event_loop.h"
 #include "runtime/linux/net/receive_batch.h"
 #include "runtime/linux/server/reply_writer.h"
 #include "runtime/receive_queue.h"
@@ -29,6 +30,10 @@ struct OpenedRequest {
 // The result of one read from a socket.
 struct RequestBatch {
   static constexpr size_t kBufferBytes = ReceiveQueue::kBatchSize * kMaxDatagramBytes;
+
+  void CountArrivals(LinuxEventLoop& loop) const {
+    for (const OpenedRequest& request : requests) loop.CountArrival(absl::HashOf(request.source));
+  }
 
   DatagramSource::Batch summary;
   Duration io_time{};  // For receiving and decrypting it.

@@ -179,7 +179,7 @@ void StreamServer::Connection::OnMessage(TlsConnection& connection, std::string_
         credential.is_revoked ? kRevokedCredentialsMessage : kExpiredCredentialsMessage);
   }
   if (header.type == StreamHeader::Type::kFrame) {
-    server.loop_.CountArrivals(1);
+    server.loop_.CountArrival(origin.connection_id);
     server.handler_.OnClientFrame(header.argument, origin, reader.remaining(), last_use_time);
   } else if (header.type == StreamHeader::Type::kTicketRequest) {
     server.SendTickets(*this, header.argument);
