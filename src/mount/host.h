@@ -17,6 +17,9 @@ class Host {
 
   // Asks the kernel to drop a name from its cache, and to forget the node once it is unused.
   virtual void InvalidateName(NodeId parent, std::string name) = 0;
+
+  // Asks the kernel to forget `node` unless it is in use. It may decline.
+  virtual void EvictNode(const Node& node) = 0;
 };
 
 }  // namespace ridgeway::mount

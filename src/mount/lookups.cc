@@ -41,8 +41,7 @@ Async<Result<NodeInfo>> FileSystem::Lookup(NodeId parent_id, std::string name) {
   if (node && node->entry.is_directory() && options_.directory_ttl > 0s) {
     RIDGEWAY_CO_RETURN_IF_ERROR(co_await RefreshDirectoryBriefly(node));
     if (nodes_.FindChild(*parent, name) == node) {
-      ++node->kernel_reference_count;
-      co_return Describe(*node);
+      co_return Describe(*nodes_.Register(parent, name, node->entry));
     }
   }
   // A reply that overlaps this mount's own change of the node may be older or newer than the node.

@@ -91,7 +91,7 @@ Async<Status> FileSystem::Rename(NodeId parent_id, std::string name, NodeId new_
     destination->is_unlinked = *replaced && (*replaced)->id == destination->entry.id;
     nodes_.Detach(*destination);
   }
-  if (source) nodes_.Move(*source, new_parent, new_name);
+  if (source) nodes_.Move(source, new_parent, new_name);
   co_return Status();
 }
 

@@ -64,6 +64,7 @@ struct Node {
 
   // Directories only.
   TimePoint refreshed_at;
+  size_t attached_child_count = 0;
   bool is_refreshing = false;
   bool is_moving = false;
   uint32_t pin_count = 0;  // The calls in progress whose paths lead through it.

@@ -5,8 +5,8 @@
 
 namespace ridgeway::mount {
 
-NodeTable::NodeTable(Host& host, size_t max_file_count)
-    : host_(host), max_file_count_(max_file_count) {
+NodeTable::NodeTable(Host& host, size_t max_node_count)
+    : host_(host), max_node_count_(max_node_count) {
   const auto root = std::make_shared<Node>();
   root->id = kRootNodeId;
   root->entry.type = EntryType::kDirectory;
@@ -22,7 +22,7 @@ const NodePointer& NodeTable::Get(NodeId id) const {
 
 NodePointer NodeTable::FindChild(const Node& parent, std::string_view name) const {
   const auto found = children_.find(std::pair(parent.id, name));
-  return found == children_.end() ? nullptr : Get(found->second);
+  return found == children_.end() ? nullptr : found->second;
 }
 
 void NodeTable::VisitNodes(absl::FunctionRef<void(Node&)> visit) const {
@@ -38,15 +38,11 @@ NodePointer NodeTable::Register(const NodePointer& parent, std::string_view name
     node->parent = parent;
     node->name = name;
     nodes_.emplace(node->id, node);
-    Attach(*node);
+    Attach(node);
   }
   node->entry = std::move(entry);
   ++node->kernel_reference_count;
-  if (!node->entry.is_directory()) {
-    RemoveFromEvictionOrder(*node);
-    if (eviction_order_.size() >= max_file_count_) EvictOldestFile();
-    node->eviction_position = eviction_order_.insert(eviction_order_.end(), node.get());
-  }
+  AddToEvictionOrder(*node);
   return node;
 }
 
@@ -64,23 +60,24 @@ void NodeTable::Detach(Node& node) {
   RIDGEWAY_CHECK(node.parent != nullptr);
   RemoveFromEvictionOrder(node);
   if (std::exchange(node.is_attached, false)) {
-    children_.erase(std::pair(node.parent->id, std::string_view(node.name)));
+    Node& parent = *node.parent;
+    children_.erase(std::pair(parent.id, std::string_view(node.name)));
+    const bool awaits_eviction = parent.parent && parent.is_attached && !parent.eviction_position;
+    if (--parent.attached_child_count == 0 && awaits_eviction) host_.EvictNode(parent);
   }
 }
 
-void NodeTable::Move(Node& node, const NodePointer& parent, std::string_view name) {
-  const bool was_attached = node.is_attached;
-  Detach(node);
-  RecordChange(node);
-  node.parent = parent;
-  node.name = name;
-  RecordChange(node);
+void NodeTable::Move(const NodePointer& node, const NodePointer& parent, std::string_view name) {
+  const bool was_attached = node->is_attached;
+  Detach(*node);
+  RecordChange(*node);
+  node->parent = parent;
+  node->name = name;
+  RecordChange(*node);
   if (!was_attached) return;
   if (const NodePointer replaced = FindChild(*parent, name)) Detach(*replaced);
   Attach(node);
-  if (!node.entry.is_directory()) {
-    node.eviction_position = eviction_order_.insert(eviction_order_.end(), &node);
-  }
+  AddToEvictionOrder(*node);
 }
 
 void NodeTable::RecordChange(Node& node) {
@@ -88,9 +85,10 @@ void NodeTable::RecordChange(Node& node) {
   if (node.parent) node.parent->change_sequence = sequence_;
 }
 
-void NodeTable::Attach(Node& node) {
-  node.is_attached = true;
-  children_.emplace(std::pair(node.parent->id, std::string_view(node.name)), node.id);
+void NodeTable::Attach(const NodePointer& node) {
+  node->is_attached = true;
+  ++node->parent->attached_child_count;
+  children_.emplace(std::pair(node->parent->id, std::string_view(node->name)), node);
 }
 
 void NodeTable::RemoveFromEvictionOrder(Node& node) {
@@ -98,15 +96,21 @@ void NodeTable::RemoveFromEvictionOrder(Node& node) {
   node.eviction_position.reset();
 }
 
-// Two steps for each new file let the table shrink to its limit again after files were open.
-void NodeTable::EvictOldestFile() {
-  for (int step = 0; step < 2 && eviction_order_.size() >= max_file_count_; ++step) {
+void NodeTable::AddToEvictionOrder(Node& node) {
+  RemoveFromEvictionOrder(node);
+  EvictOldestNodes();
+  node.eviction_position = eviction_order_.insert(eviction_order_.end(), &node);
+}
+
+// Two steps for each new node let the table shrink to its limit again after files were open.
+void NodeTable::EvictOldestNodes() {
+  for (int step = 0; step < 2 && eviction_order_.size() >= max_node_count_; ++step) {
     Node& node = *eviction_order_.front();
     if (node.file) {
       eviction_order_.splice(eviction_order_.end(), eviction_order_, eviction_order_.begin());
     } else {
       RemoveFromEvictionOrder(node);
-      host_.InvalidateName(node.parent->id, node.name);
+      if (node.attached_child_count == 0) host_.EvictNode(node);
     }
   }
 }

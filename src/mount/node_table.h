@@ -11,12 +11,11 @@
 
 namespace ridgeway::mount {
 
-// The nodes that the kernel knows. Beyond `max_file_count` files, it asks the kernel to forget
-// those that were looked up longest ago. It evicts no directory, since that would break getcwd in
-// a process that uses it.
+// The nodes that the kernel knows. Beyond `max_node_count`, it asks the kernel to forget those that
+// were looked up longest ago, and each such directory once it has no children.
 class NodeTable {
  public:
-  NodeTable(Host& host, size_t max_file_count);
+  NodeTable(Host& host, size_t max_node_count);
 
   size_t size() const { return nodes_.size(); }
   const NodePointer& Get(NodeId id) const;
@@ -29,21 +28,22 @@ class NodeTable {
 
   // The node keeps its path, but the next Register of that path creates another.
   void Detach(Node& node);
-  void Move(Node& node, const NodePointer& parent, std::string_view name);
+  void Move(const NodePointer& node, const NodePointer& parent, std::string_view name);
 
   uint64_t sequence() const { return sequence_; }
   void RecordChange(Node& node);
 
  private:
-  void Attach(Node& node);
+  void Attach(const NodePointer& node);
   void RemoveFromEvictionOrder(Node& node);
-  void EvictOldestFile();
+  void AddToEvictionOrder(Node& node);
+  void EvictOldestNodes();
 
   Host& host_;
-  const size_t max_file_count_;
+  const size_t max_node_count_;
   absl::flat_hash_map<NodeId, NodePointer> nodes_;
   // The keys refer to Node::name.
-  absl::flat_hash_map<std::pair<NodeId, std::string_view>, NodeId> children_;
+  absl::flat_hash_map<std::pair<NodeId, std::string_view>, NodePointer> children_;
   std::list<Node*> eviction_order_;
   NodeId last_id_ = kRootNodeId;
   uint64_t sequence_ = 0;

@@ -18,7 +18,7 @@ struct Options {
   std::string root_path = "/";  // Canonical.
   Duration directory_ttl = 5s;
   Duration file_ttl = 0s;
-  size_t max_cached_files = 500'000;
+  size_t max_cached_names = 500'000;
   std::optional<Layout> default_layout;  // Of files that have no layout.
   Owner default_owner;                   // Of entries that have no owner.
 };

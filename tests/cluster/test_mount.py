@@ -4,11 +4,14 @@ import errno
 import fcntl
 import mmap
 import os
+import re
 import shutil
 import signal
 import stat
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import fsspec
 import pytest
@@ -353,10 +356,40 @@ def test_listing_has_each_name_once(cluster, create_mount, client, directory, fi
     names = [f"{index}-" + "x" * (index % 200) for index in range(5000)]
     client.create_many([f"{directory}/{name}" for name in names])
     cluster.run("admin", "split", directory, "--fragments", 3)
-    mount = create_mount("--file-ttl", file_ttl_s, "--max-cached-files", 100)
+    mount = create_mount("--file-ttl", file_ttl_s, "--max-cached-names", 100)
     with os.scandir(mount) as entries:
         assert sorted(entry.name for entry in entries
                       if entry.inode() == entry.stat().st_ino) == sorted(names)
+
+
+def get_peak_memory_bytes(mount):
+    status = Path(f"/proc/{mount.get_pid()}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) << 10
+
+
+def test_lookups_in_one_directory_do_not_wait_for_each_other(cluster, create_mount):
+    mount = create_mount("--timeout", 2, "--directory-ttl", 600)
+    os.stat(mount)
+    with pause_nodes(cluster), ThreadPoolExecutor(30) as pool:
+        start_s = time.monotonic()
+        list(pool.map(os.path.exists, [mount / str(index) for index in range(30)]))
+        assert time.monotonic() - start_s < 30  # One after the other, they take 60 s.
+
+
+def test_eviction_bounds_the_memory_and_spares_a_working_directory(create_mount, client, directory):
+    client.create_many([f"{directory}/{index}" for index in range(100_000)])
+    mount = create_mount("--file-ttl", 600, "--max-cached-names", 1000)
+    (mount / "work").mkdir()
+    with subprocess.Popen(["sh", "-c", "read -r line; env pwd -P"], cwd=mount / "work", text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
+        former_bytes = get_peak_memory_bytes(mount)
+        with os.scandir(mount) as entries:
+            for index, entry in enumerate(entries):
+                entry.stat()
+                if index % 2000 == 0:
+                    time.sleep(0.06)  # The interval of evictions.
+        assert get_peak_memory_bytes(mount) - former_bytes < 25 << 20  # All names take 45 MB.
+        assert shell.communicate("\n", timeout=60)[0] == f"{mount / 'work'}\n"
 
 
 def test_listing_of_a_removed_directory_is_not_empty(create_mount, client, directory):

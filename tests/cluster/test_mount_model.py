@@ -162,7 +162,7 @@ def inject_node_faults(cluster, seed):
 
 
 @pytest.mark.parametrize("mount_count, has_faults, options", [
-    (2, True, ["--directory-ttl", 0]), (2, False, ["--directory-ttl", 0, "--max-cached-files", 1]),
+    (2, True, ["--directory-ttl", 0]), (2, False, ["--directory-ttl", 0, "--max-cached-names", 1]),
     (1, False, []), (1, False, ["--file-ttl", 60])])
 def test_random_calls(create_cluster, tmp_path, mount_count, has_faults, options):
     local_root = tmp_path / "local"

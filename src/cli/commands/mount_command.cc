@@ -141,8 +141,8 @@ void AddMountCommand(Command& root) {
                  "Seconds to cache a directory's name and attributes (default: 5)", 0, kMaxTtlS)
       .AddNumber("--file-ttl", arguments->file_ttl_s,
                  "Seconds to cache a file's name and attributes (default: 0)", 0, kMaxTtlS)
-      .AddInteger<size_t>("--max-cached-files", options.file_system.max_cached_files,
-                          "The number of files that the kernel may cache (default: 500000)",
+      .AddInteger<size_t>("--max-cached-names", options.file_system.max_cached_names,
+                          "The number of names that the kernel may cache (default: 500000)",
                           Presence::kOptional, {.minimum = 1})
       .AddChoice("--layout", arguments->layout, {"copies", "concatenation"},
                  "The layout of files that have several locations and no layout")

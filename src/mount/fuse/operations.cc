@@ -1,7 +1,10 @@
 #include "mount/fuse/operations.h"
 
+#include <linux/fuse.h>
 #include <spdlog/spdlog.h>
+#include <sys/uio.h>
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -78,14 +81,31 @@ void ReplyWithSizedValue(fuse_req_t request, std::string_view value, size_t capa
 }
 
 void Initialize(void* user_data, fuse_conn_info* connection) {
+  RequestContext& context = *static_cast<RequestContext*>(user_data);
+  context.protocol_minor_version = connection->proto_minor;
   // The kernel clears set-user-ID bits. Another version of a file is another inode.
   connection->want &= ~(FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_AUTO_INVAL_DATA);
   connection->want |= connection->capable & (FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_CACHE_SYMLINKS);
-  if (!static_cast<RequestContext*>(user_data)->caches_files) {
+  if (!context.caches_files) {
     connection->want &= ~(FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO);
   }
   connection->max_background = kMaxBackgroundRequestCount;
   connection->congestion_threshold = kMaxBackgroundRequestCount;
+  context.init_reply_flags = FUSE_PARALLEL_DIROPS;
+}
+
+ssize_t WriteToDevice(int descriptor, iovec* parts, int part_count, void* user_data) {
+  // No other thread writes before the reply to FUSE_INIT.
+  RequestContext& context = *static_cast<RequestContext*>(user_data);
+  uint32_t& flags = context.init_reply_flags;
+  if (flags != 0 && part_count == 2) {
+    static_cast<fuse_init_out*>(parts[1].iov_base)->flags |= std::exchange(flags, 0);
+  }
+  return context.reply_writer->Write(descriptor, {parts, static_cast<size_t>(part_count)});
+}
+
+ssize_t ReadFromDevice(int descriptor, void* buffer, size_t capacity, void*) {
+  return read(descriptor, buffer, capacity);
 }
 
 // Metadata.
@@ -394,6 +414,8 @@ void SyncDirectory(fuse_req_t request, fuse_ino_t, int, fuse_file_info*) {
 }
 
 }  // namespace
+
+fuse_custom_io CreateDeviceFunctions() { return {WriteToDevice, ReadFromDevice}; }
 
 fuse_lowlevel_ops CreateOperations() {
   return {.init = Initialize,

@@ -5,6 +5,7 @@
 #include <fuse_lowlevel.h>
 
 #include "mount/file_system.h"
+#include "mount/fuse/reply_writer.h"
 
 namespace ridgeway::mount {
 
@@ -12,14 +13,21 @@ namespace ridgeway::mount {
 struct RequestContext {
   FileSystem& file_system;
   EventLoop& loop;
+  std::optional<ReplyWriter>& reply_writer;
   bool has_store = false;
   bool caches_files = false;
-  size_t pending_count = 0;  // Operations that have not ended.
+  unsigned protocol_minor_version = 0;  // The kernel's.
+  uint32_t init_reply_flags = 0;        // To add to the next reply.
+  size_t pending_count = 0;             // Operations that have not ended.
   absl::node_hash_map<uint64_t, Listing> listings;
   uint64_t last_listing_handle = 0;
 };
 
 // Translates FUSE requests into calls of a FileSystem. They must arrive on the loop's thread.
 fuse_lowlevel_ops CreateOperations();
+
+// libfuse 3.14 accepts FUSE_CAP_PARALLEL_DIROPS but does not pass it on, so the kernel would look
+// up one name of a directory at a time. These functions add it to the reply.
+fuse_custom_io CreateDeviceFunctions();
 
 }  // namespace ridgeway::mount

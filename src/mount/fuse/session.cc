@@ -14,6 +14,7 @@
 #include "base/path.h"
 #include "client/context_impl.h"
 #include "mount/data/directory_store.h"
+#include "mount/fuse/kernel_notifier.h"
 #include "mount/fuse/operations.h"
 #include "mount/fuse/worker_pool.h"
 #include "runtime/linux/loop/linux_event_loop.h"
@@ -48,6 +49,7 @@ class Session final : public Host, private LinuxEventLoop::Watcher {
         file_system_(loop, client, *this, store, options.file_system),
         context_{.file_system = file_system_,
                  .loop = loop,
+                 .reply_writer = reply_writer_,
                  .has_store = store != nullptr,
                  .caches_files = options.file_system.file_ttl > 0s} {}
 
@@ -69,15 +71,12 @@ class Session final : public Host, private LinuxEventLoop::Watcher {
     });
   }
 
-  // The kernel locks the directory, which a request that waits for the loop may hold.
   void InvalidateName(NodeId parent, std::string name) override {
-    if (is_stopping_) return;
-    ++invalidation_count_;
-    notifier_->Submit([this, parent, name = std::move(name)] {
-      if (!is_stopping_)
-        fuse_lowlevel_notify_inval_entry(session_, parent, name.data(), name.size());
-      if (--invalidation_count_ == 0 && is_stopping_) loop_.Post([] {});
-    });
+    if (notifier_) notifier_->InvalidateName(parent, std::move(name));
+  }
+
+  void EvictNode(const Node& node) override {
+    if (notifier_) notifier_->EvictNode(node, context_.protocol_minor_version);
   }
 
  private:
@@ -86,14 +85,14 @@ class Session final : public Host, private LinuxEventLoop::Watcher {
   const SessionOptions& options_;
   LinuxEventLoop& loop_;
   FileSystem file_system_;
+  std::optional<ReplyWriter> reply_writer_{std::in_place, loop_};
   RequestContext context_;
   fuse_session* session_ = nullptr;
   fuse_buf buffer_{};
   Status status_;
-  std::atomic<bool> is_stopping_ = false;
-  std::atomic<size_t> invalidation_count_ = 0;
+  bool is_stopping_ = false;
   std::optional<WorkerPool> workers_{std::in_place, kMaxWorkerCount};
-  std::optional<WorkerPool> notifier_{std::in_place, 1};
+  std::optional<KernelNotifier> notifier_;
 };
 
 Status Session::Mount() {
@@ -116,17 +115,22 @@ Status Session::Mount() {
   }
   const int descriptor = fuse_session_fd(session_);
   RIDGEWAY_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
+  const fuse_custom_io device_functions = CreateDeviceFunctions();
+  RIDGEWAY_CHECK(fuse_session_custom_io(session_, &device_functions, descriptor) == 0);
   Status status = loop_.Watch(descriptor, EPOLLIN, this);
   if (!status.ok()) fuse_session_unmount(session_);
   return status;
 }
 
 Status Session::Serve() {
-  // An invalidation can wait for a request, so the loop serves until none is left.
-  loop_.RunUntil([this] { return is_stopping_ && invalidation_count_ == 0; });
+  notifier_.emplace(loop_, *session_, [this] { loop_.Post([] {}); });
+  loop_.RunUntil([this] { return is_stopping_; });
+  notifier_->Stop();
+  loop_.RunUntil([this] { return notifier_->IsIdle(); });
   notifier_.reset();
   loop_.Unwatch(fuse_session_fd(session_));
   loop_.RunUntil([this] { return context_.pending_count == 0; });
+  reply_writer_.reset();
   fuse_session_unmount(session_);
   return status_;
 }

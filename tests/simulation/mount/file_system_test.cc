@@ -45,7 +45,8 @@ class SimulatedMount final : public Host {
                       if (done) done();
                     });
   }
-  void InvalidateName(NodeId, std::string name) override { invalidated.push_back(std::move(name)); }
+  void InvalidateName(NodeId, std::string) override {}
+  void EvictNode(const Node& node) override { evicted.push_back(node.name); }
 
   // Starts `operation` after a random delay of up to `max_delay`.
   template <typename T>
@@ -100,7 +101,7 @@ class SimulatedMount final : public Host {
     co_return status;
   }
 
-  std::vector<std::string> invalidated;
+  std::vector<std::string> evicted;
 
  private:
   Scenario& scenario_;
@@ -233,16 +234,29 @@ TEST(FileSystemTest, WriterSurvivesAnotherHostsChmodButNotItsWrite) {
 TEST(FileSystemTest, EvictsTheOldestFilesThatAreNotOpen) {
   Scenario scenario;
   MemoryStore store;
-  SimulatedMount mount(scenario, store, {.max_cached_files = 3});
+  SimulatedMount mount(scenario, store, {.max_cached_names = 3});
   mount.CreateOpenFile(kRootNodeId, "open");
   std::vector<NodeId> files;
   for (const std::string name : {"a", "b", "c", "d"}) {
     scenario.Create("/" + name);
     files.push_back(mount.Find(kRootNodeId, name));
   }
-  EXPECT_THAT(mount.invalidated, testing::ElementsAre("a", "b"));
+  EXPECT_THAT(mount.evicted, testing::ElementsAre("a", "b"));
   for (const NodeId file : files) mount->Forget(file, 1);
   EXPECT_EQ(mount->GetNodeCount(), 2);
+}
+
+TEST(FileSystemTest, EvictsADirectoryAfterItsChildren) {
+  Scenario scenario;
+  scenario.Mkdir("/a/b");
+  scenario.Mkdir("/c");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store, {.max_cached_names = 1});
+  const NodeId child = mount.Find(mount.Find(kRootNodeId, "a"), "b");
+  mount.Find(kRootNodeId, "c");
+  EXPECT_THAT(mount.evicted, testing::ElementsAre("b"));
+  mount->Forget(child, 1);
+  EXPECT_THAT(mount.evicted, testing::ElementsAre("b", "a"));
 }
 
 // Short timeouts give many unknown outcomes, after which the mount must keep its object.
