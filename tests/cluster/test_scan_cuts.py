@@ -3,17 +3,21 @@
 import json
 import os
 import signal
+import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 import ridgeway
 
-from local_cluster import run_program
+from local_cluster import get_program_path, run_program
 
 PARENTS = ["/team/data/a", "/team/data/b", "/team/data/b/nested"]
 DIRECTORY_COUNT = 20
 FILE_COUNT = 300  # In each directory.
+MAX_SCAN_CUT_COUNT = 32
 EXPECTED_USAGE = {"file_count": DIRECTORY_COUNT * FILE_COUNT,
                   "directory_count": DIRECTORY_COUNT + len(PARENTS),
                   "size_bytes": 3 * DIRECTORY_COUNT * FILE_COUNT}
@@ -119,6 +123,25 @@ def test_concurrent_scans_all_succeed_beside_a_backup(create_cluster, tmp_path):
                   for _ in range(40)]
         cluster.run("backup", tmp_path / "backup", "--timeout", 60)
     assert [usage.result() for usage in usages] == [EXPECTED_USAGE] * 40
+
+
+def test_scan_waits_for_one_of_the_limited_cuts(create_cluster):
+    cluster = create_cluster()
+    create_tree(cluster)
+    command = [get_program_path("ridgeway"), "--config", cluster.config_path, "--timeout=60"]
+    with ExitStack() as stack:
+        exports = [stack.enter_context(subprocess.Popen([*command, "export", "/team/data"],
+                                                        stdout=subprocess.PIPE))
+                   for _ in range(MAX_SCAN_CUT_COUNT)]
+        for export in exports:
+            export.stdout.read(1)
+        usage = stack.enter_context(subprocess.Popen([*command, "du", "/team/data", "--json"],
+                                                     stdout=subprocess.PIPE))
+        stack.callback(usage.kill)
+        time.sleep(1)
+        for export in exports:
+            assert export.stdout.read().count(b"\n") > EXPECTED_USAGE["file_count"]
+        assert json.loads(usage.communicate(timeout=60)[0]) == EXPECTED_USAGE
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])

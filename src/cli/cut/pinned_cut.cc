@@ -45,10 +45,13 @@ PinnedCut LocateCut(const pb::StatusReply& status, const std::map<ShardId, uint6
   return cut;
 }
 
+// The cache can answer inside the call, which the driver does not permit.
 Status CheckClusterPinsSubtrees(Client& client) {
   return client.driver().Await<Status>([](AsyncClient& async_client, const auto& done) {
-    async_client.core().cluster_properties().RequireFeatureVersion(
-        kScanCutFeatureVersion, "a scan of more than one page without the admin role", done);
+    async_client.core().RunLater([&core = async_client.core(), done] {
+      core.cluster_properties().RequireFeatureVersion(
+          kScanCutFeatureVersion, "a scan of more than one page without the admin role", done);
+    });
   });
 }
 
