@@ -5,6 +5,8 @@ import re
 import tomllib
 from pathlib import Path
 
+import pytest
+
 from http_pages import fetch_page
 from local_cluster import wait_until
 
@@ -71,3 +73,44 @@ def test_node_with_one_thread_has_no_io_thread(create_cluster):
     assert find_io_thread(cluster, 1) is None
     cluster.run("cluster", "start", "--directory", cluster.directory, "--threads", 3,
                 expected_status=2)
+
+
+def run_on_cores(cluster, core_count, *arguments):
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) < core_count:
+        pytest.skip(f"needs {core_count} cores")
+    os.sched_setaffinity(0, cores[:core_count])
+    try:
+        cluster.run(*arguments, "--directory", cluster.directory)
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
+def read_thread_counts(cluster):
+    return [tomllib.loads(path.read_text()).get("thread_count", 1)
+            for path in cluster.directory.glob("node-*/node.toml")]
+
+
+@pytest.mark.parametrize("core_count, thread_count", [(1, 1), (2, 2)])
+def test_default_follows_the_cores_and_then_the_existing_nodes(create_cluster, core_count,
+                                                               thread_count):
+    cluster = create_cluster(node_count=2, start=False)
+    run_on_cores(cluster, core_count, "cluster", "start", "--nodes", 1, "--base-port",
+                 cluster.base_port)
+    cluster.run("cluster", "add", "--directory", cluster.directory, "--nodes", 1)
+    assert read_thread_counts(cluster) == [thread_count] * 2
+
+
+@pytest.mark.parametrize("command, thread_counts", [("start", [2, 2]), ("configure", [1] * 4)])
+def test_host_with_initial_nodes_for_each_core_gets_its_shards(create_cluster, command,
+                                                               thread_counts):
+    source = create_cluster(node_count=1)
+    host = create_cluster(node_count=4, start=False)
+    run_on_cores(host, 4, "host", command, "--bootstrap", "--initial-nodes", 4, "--base-port",
+                 host.base_port, "--listen-host", "127.0.0.1", "--credentials",
+                 source.directory / "credentials/node.pem")
+    assert read_thread_counts(host) == thread_counts
+    host.run("host", "start", "--directory", host.directory)
+    host.config_path.write_text(f'seeds = ["127.0.0.1:{host.base_port}"]\n'
+                                f'credentials = "{source.directory}/credentials/admin.pem"\n')
+    host.run("mkdir", "/directory", "--timeout", 60)

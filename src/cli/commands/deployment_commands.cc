@@ -54,7 +54,9 @@ Status RunStop(Session& session, const StopArguments& arguments) {
 }
 
 Status RunHostConfigure(Session& session, const HostOptions& options) {
-  RIDGEWAY_ASSIGN_OR_RETURN(nodes, ConfigureHost(options));
+  HostOptions service_options = options;
+  service_options.has_service_manager = true;
+  RIDGEWAY_ASSIGN_OR_RETURN(nodes, ConfigureHost(service_options));
   const size_t count = nodes.ListNodes().size();
   return session.PrintResult(fmt::format(R"({{"node_count": {}}})", count),
                              fmt::format("{0} nodes are configured. To run them under systemd:\n"
@@ -93,7 +95,8 @@ Command& AddStartOptions(Command& command, Options& options) {
           "For each new node; default: an equal share of 80% of the memory", Presence::kOptional,
           kMemoryLimitRangeMib)
       .template AddInteger<uint32_t>("--threads", options.thread_count,
-                                     "For each new node; default: 1", Presence::kOptional, {1, 2})
+                                     "For each new node; default: 2 if the cores suffice",
+                                     Presence::kOptional, {1, 2})
       .AddFlag("--pin", options.pins_nodes,
                "Bind each thread of a new node to a core; for a dedicated host");
 }

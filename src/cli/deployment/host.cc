@@ -21,12 +21,12 @@ namespace ridgeway {
 namespace {
 
 constexpr char kServiceAccountName[] = "ridgeway";
+constexpr uint32_t kMinCoreCountForTwoThreads = 4;
 
 NodeSettings GetNodeSettings(const HostOptions& options, const HostAddresses& addresses,
-                             uint32_t number, uint32_t node_count) {
+                             uint32_t number, uint32_t node_count, uint32_t thread_count) {
   const std::string& advertise_host = addresses.advertise_host;
   const uint32_t port = GetListenPort(options.base_port, number);
-  const uint32_t thread_count = options.thread_count.value_or(1);
   return {.credentials_file = std::filesystem::absolute(options.credentials_file),
           .listen_address = JoinHostAndPort(addresses.listen_host, port),
           .advertise_address = JoinHostAndPort(advertise_host, port),
@@ -88,8 +88,9 @@ Status ConfigureNewNodes(const NodeSet& nodes, const HostOptions& options, uint3
   if (new_nodes.empty()) return Status();
   RIDGEWAY_RETURN_IF_ERROR(CheckNewNodeOptions(options, node_count));
   RIDGEWAY_ASSIGN_OR_RETURN(addresses, ChooseHostAddresses(options.addresses, options.seeds));
+  const uint32_t thread_count = options.thread_count.value_or(nodes.ChooseThreadCount(node_count));
   for (auto& [number, settings] : new_nodes) {
-    settings = GetNodeSettings(options, addresses, number, node_count);
+    settings = GetNodeSettings(options, addresses, number, node_count, thread_count);
     RIDGEWAY_RETURN_IF_ERROR(CheckAddressIsFree(settings.listen_address));
     RIDGEWAY_RETURN_IF_ERROR(CheckAddressIsFree(settings.metrics_address));
   }
@@ -153,6 +154,22 @@ Status CheckListening(const NodeSet& nodes) {
   return Status();
 }
 
+uint32_t GetDefaultNodeCount(const HostOptions& options) {
+  const uint32_t core_count = CountCoresWithinQuota();
+  const bool has_two_threads =
+      core_count >= kMinCoreCountForTwoThreads && !options.has_service_manager;
+  return std::max<uint32_t>(core_count / options.thread_count.value_or(has_two_threads ? 2 : 1), 1);
+}
+
+// If the command has chosen the number of nodes, --initial-nodes counts cores. A cluster that
+// waited for that many nodes of two threads would never get its shards.
+uint32_t GetInitialNodeCount(const HostOptions& options, uint32_t node_count) {
+  if (!options.initial_node_count) return node_count;
+  if (options.node_count || options.thread_count) return *options.initial_node_count;
+  const uint32_t core_count = std::max(CountCoresWithinQuota(), node_count);
+  return std::max<uint64_t>(uint64_t{*options.initial_node_count} * node_count / core_count, 1);
+}
+
 }  // namespace
 
 Result<NodeSet> ConfigureHost(const HostOptions& options) {
@@ -161,10 +178,8 @@ Result<NodeSet> ConfigureHost(const HostOptions& options) {
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, NodeSet::Open(options.directory));
   const size_t existing_count = nodes.ListNodes().size();
   if (HasNewNodeOptions(options)) nodes.ReportUnchangedNodes();
-  const uint32_t node_count = options.node_count.value_or(
-      existing_count == 0
-          ? std::max<uint32_t>(CountCoresWithinQuota() / options.thread_count.value_or(1), 1)
-          : 0);
+  const uint32_t node_count =
+      options.node_count.value_or(existing_count == 0 ? GetDefaultNodeCount(options) : 0);
   if (options.bootstrap && !nodes.IsBootstrapped()) {
     RIDGEWAY_RETURN_IF_ERROR(CheckSeedSyntax(options.seeds));
     RIDGEWAY_RETURN_IF_ERROR(
@@ -173,7 +188,7 @@ Result<NodeSet> ConfigureHost(const HostOptions& options) {
   RIDGEWAY_RETURN_IF_ERROR(ConfigureNewNodes(nodes, options, node_count));
   if (options.bootstrap) {
     RIDGEWAY_RETURN_IF_ERROR(nodes.BootstrapOnce(
-        options.initial_node_count.value_or(nodes.ListNodes().size()), options.replica_count));
+        GetInitialNodeCount(options, nodes.ListNodes().size()), options.replica_count));
   }
   return std::move(nodes);
 }

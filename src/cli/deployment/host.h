@@ -22,9 +22,13 @@ struct HostOptions {
   std::string metrics_host = "127.0.0.1";
   std::string failure_domain;            // Default: the host name.
   uint32_t memory_limit_mib = 0;         // For each node. 0: the node's default.
-  std::optional<uint32_t> thread_count;  // For each new node. Default: 1.
+  std::optional<uint32_t> thread_count;  // For each new node; see NodeSet::ChooseThreadCount.
   bool pins_nodes = false;               // Binds each thread of a new node to a core of its own.
   bool accepts_copies = false;           // See NodeSet::AcceptCopies.
+
+  // Without `node_count` and `thread_count`, a new host then gets a node for each core: the scripts
+  // of operators enable that many units of the service manager.
+  bool has_service_manager = false;
 
   bool bootstrap = false;                      // For the first host of a new cluster only.
   std::optional<uint32_t> initial_node_count;  // Default: `node_count`.

@@ -93,7 +93,7 @@ Status ConfigureNodes(const NodeSet& nodes, const LocalClusterOptions& options,
   }
   RIDGEWAY_RETURN_IF_ERROR(CheckPortRange(base_port, last_number));
   const std::vector<std::string> seeds = GetSeeds(base_port, last_number);
-  const uint32_t thread_count = options.thread_count.value_or(1);
+  const uint32_t thread_count = options.thread_count.value_or(nodes.ChooseThreadCount(last_number));
   for (uint32_t number = first_number; number <= last_number; ++number) {
     const uint32_t port = GetListenPort(base_port, number);
     RIDGEWAY_RETURN_IF_ERROR(nodes.GetNode(number).Configure(

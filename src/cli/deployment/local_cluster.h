@@ -22,7 +22,7 @@ struct LocalClusterOptions {
   std::optional<uint16_t> base_port;     // An existing cluster keeps its own.
   uint32_t replica_count = 3;            // For a new cluster.
   uint32_t memory_limit_mib = 0;         // For each new node. 0: the node's default.
-  std::optional<uint32_t> thread_count;  // For each new node. Default: 1.
+  std::optional<uint32_t> thread_count;  // For each new node; see NodeSet::ChooseThreadCount.
   bool pins_nodes = false;               // Binds each thread of a new node to a core of its own.
   bool accepts_copies = false;           // See NodeSet::AcceptCopies.
 };

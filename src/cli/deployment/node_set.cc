@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/host_resources.h"
 #include "cli/deployment/process.h"
 #include "cli/deployment/text_file.h"
 #include "cli/errors.h"
@@ -57,6 +58,16 @@ std::vector<NodeDirectory> NodeSet::ListNodes() const {
 
 bool NodeSet::IsBootstrapped() const {
   return std::filesystem::exists(path_ / kBootstrapMarkerName);
+}
+
+// A node reports its own unreadable configuration when it starts.
+uint32_t NodeSet::ChooseThreadCount(uint32_t node_count) const {
+  const std::vector<NodeDirectory> nodes = ListNodes();
+  if (!nodes.empty()) {
+    const Result<uint32_t> thread_count = ReadThreadCount(nodes.back().GetConfigPath());
+    return thread_count.ok() ? *thread_count : 1;
+  }
+  return CountCoresWithinQuota() >= 2 * node_count ? 2 : 1;
 }
 
 void NodeSet::ReportUnchangedNodes() const {

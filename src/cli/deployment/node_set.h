@@ -39,6 +39,10 @@ class NodeSet {
 
   bool IsBootstrapped() const;
 
+  // The default for a set that grows to `node_count` nodes: that of the existing nodes, and
+  // otherwise 2 if the host has two cores for each node.
+  uint32_t ChooseThreadCount(uint32_t node_count) const;
+
   // Tells the user that the command's options do not change the existing nodes, if there are any.
   void ReportUnchangedNodes() const;
 
