@@ -54,15 +54,6 @@ CreateOptions ToCreateOptions(const py::dict& fields) {
           options.if_version,       std::move(options.attributes)};
 }
 
-// Returns the bytes of an ASCII str, which need no encoding.
-std::optional<std::string_view> ViewAscii(py::handle text) {
-  if (!PyUnicode_CheckExact(text.ptr()) || !PyUnicode_IS_COMPACT_ASCII(text.ptr())) {
-    return std::nullopt;
-  }
-  return std::string_view(static_cast<const char*>(PyUnicode_DATA(text.ptr())),
-                          PyUnicode_GET_LENGTH(text.ptr()));
-}
-
 // The paths of a shuffled dataset are scattered in memory, so each would cost a cache miss.
 void PrefetchLaterItem(py::handle items, size_t index) {
   const auto later_index = static_cast<Py_ssize_t>(index + 16);

@@ -21,6 +21,15 @@ struct Path {
   bool is_bytes = false;
 };
 
+// Returns the bytes of an ASCII str, which need no encoding.
+inline std::optional<std::string_view> ViewAscii(py::handle text) {
+  if (!PyUnicode_CheckExact(text.ptr()) || !PyUnicode_IS_COMPACT_ASCII(text.ptr())) {
+    return std::nullopt;
+  }
+  return std::string_view(static_cast<const char*>(PyUnicode_DATA(text.ptr())),
+                          PyUnicode_GET_LENGTH(text.ptr()));
+}
+
 // Converts as os.fsencode does.
 Path ToPath(py::handle path);
 std::vector<std::string> ToPaths(py::handle paths);

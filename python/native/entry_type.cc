@@ -239,7 +239,12 @@ void BindEntry(py::module_& module) {
   location_type = reinterpret_cast<PyTypeObject*>(location_class.release().ptr());
 }
 
-py::object FromLocations(const std::vector<Location>& locations) {
+EntryFields GetEntryFields(py::handle object) {
+  EntryObject& fields = CastToEntryObject(object);
+  return {fields.entry, GetLocationSpan(fields), fields.name};
+}
+
+py::object FromLocations(std::span<const Location> locations) {
   return StealOrRaise(CreateLocationList(locations));
 }
 

@@ -10,6 +10,7 @@
 #include "native/backend.h"
 #include "native/config.h"
 #include "native/conversion.h"
+#include "native/descriptions.h"
 #include "native/entry_type.h"
 #include "native/scan.h"
 
@@ -375,6 +376,7 @@ PYBIND11_MODULE(_native, module) {
   BindBlockingBackend(module);
   BindAsyncBackend(module);
   BindScan(module);
+  BindDescriptions(module);
 }
 
 }  // namespace ridgeway::python

@@ -27,6 +27,8 @@ from ridgeway._call_stack import find_wrapper_exception, is_called_by_cache_down
 from ridgeway._contents import Contents, FileReader
 from ridgeway._errors import is_refusal
 from ridgeway._links import LinkFollower
+from ridgeway._native import describe_entry as _describe_entry
+from ridgeway._native import describe_listing
 from ridgeway._transaction import Transaction
 from ridgeway._traversal import Traversal
 from ridgeway._wrappers import adapt_wrapper_transactions, create_uncommitted_append_error
@@ -76,18 +78,6 @@ def _omit_descendants(paths: list[str]) -> list[str]:
     ancestors = {PurePosixPath(path) for path in paths if _count_components(path)}
     return [path for path in paths
             if ".." in path.split("/") or ancestors.isdisjoint(PurePosixPath(path).parents)]
-
-
-def _describe_entry(path: str, entry: Entry) -> dict[str, Any]:
-    item = {"name": path, "type": entry.type, "size": entry.size, "mtime": entry.mtime_ns / 1e9,
-            "id": entry.id, "version": entry.version, "locations": entry.locations}
-    if entry._has_attributes:
-        for name in ("mode", "uid", "gid", "layout", "user_attributes"):
-            if (value := getattr(entry, name)) not in (None, {}):
-                item[name] = value
-        if (target := entry.link_target) is not None:
-            item.update(type="other", islink=True, destination=target)
-    return item
 
 
 def _is_exclusive(mode: str) -> bool:
@@ -298,11 +288,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         path = self._strip_protocol(path)
         prefix = posixpath.join(path, "")
         try:
-            entries = self._follower.list(path)
-            if not detail:
-                return sorted(prefix + entry.name for entry in entries)
-            return sorted((_describe_entry(prefix + entry.name, entry) for entry in entries),
-                          key=operator.itemgetter("name"))
+            return describe_listing(prefix, list(self._follower.list(path)), bool(detail))
         except NotADirectoryError:
             item = self.info(path)
             return [item if detail else item["name"]]

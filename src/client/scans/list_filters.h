@@ -28,9 +28,9 @@ inline Result<HashRange> GetListedHashes(ListPart part, std::string_view name_pr
 
 // The Extensions::fields of kNamePrefixExtension.
 inline std::string EncodePrefixField(std::string_view name_prefix) {
-  std::string fields;
-  AppendBytes(name_prefix, fields);
-  return fields;
+  // AppendBytes to a local string causes a false -Warray-bounds in GCC 12.
+  char length[kMaxVarintBytes];
+  return std::string(length, EncodeVarint(name_prefix.size(), length)).append(name_prefix);
 }
 
 }  // namespace ridgeway

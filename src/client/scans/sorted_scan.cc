@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/name_sort.h"
 #include "client/client_core.h"
 
 namespace ridgeway {
@@ -41,32 +42,24 @@ class SortedScan final : public AsyncScan {
     entries_.erase(end, entries_.end());
   }
 
-  // An entry is ten times as expensive to move as its key.
   void SortEntries() {
     if (entries_.size() > limit_) DropHighestEntries();
-    order_.reserve(entries_.size());
-    for (NamedEntry& entry : entries_) order_.push_back({entry.name, &entry});
-    std::ranges::sort(order_, {}, &SortKey::name);
+    std::vector<std::string_view> names(entries_.size());
+    std::ranges::transform(entries_, names.begin(), &NamedEntry::name);
+    order_ = SortNameIndexes(names);
   }
 
   EntryPage TakePage() {
-    EntryPage page;
-    while (page.size() < kPageEntryCount && next_index_ < order_.size()) {
-      page.push_back(std::move(*order_[next_index_++].entry));
-    }
+    EntryPage page(std::min(kPageEntryCount, order_.size() - next_index_));
+    for (NamedEntry& entry : page) entry = std::move(entries_[order_[next_index_++]]);
     return page;
   }
-
-  struct SortKey {
-    std::string_view name;
-    NamedEntry* entry = nullptr;
-  };
 
   ClientCore& core_;
   const std::unique_ptr<AsyncScan> source_;
   const uint64_t limit_;
   std::deque<NamedEntry> entries_;
-  std::vector<SortKey> order_;
+  std::vector<size_t> order_;
   bool is_sorted_ = false;
   size_t next_index_ = 0;
   CallbackGuard guard_;
