@@ -28,7 +28,8 @@ TrashUsage MeasureEntries(const EntryTree& tree, const EntryRange& entries) {
     const uint64_t location_bytes = kLocationBytes * entry.attributes.locations.size();
     usage.location_bytes += location_bytes;
     usage.memory_bytes += (entry.attributes.is_directory() ? kDirectoryBytes : kEntryBytes) +
-                          key.name.size() / kNameCompressionRatio + location_bytes;
+                          key.name.size() / kNameCompressionRatio + location_bytes +
+                          entry.attributes.attribute_block.size();
   });
   return usage;
 }

@@ -48,6 +48,10 @@ TEST(EntryTreeMemoryTest, HoldsCollidingEntriesOfMaximumSize) {
   }
   EXPECT_TRUE(MatchesModel(LoadTree(SerializeTree(tree, 1)), model));
   EXPECT_LT(GetBytesPerEntry(tree), 13000);
+
+  entry.attributes.attribute_block.assign(kMaxAttributeBlockBytes, 'x');
+  for (auto& [key, stored] : model) tree.Put(ToEntryKey(key), stored = entry);
+  EXPECT_TRUE(MatchesModel(LoadTree(SerializeTree(tree, 1)), model));
 }
 
 }  // namespace

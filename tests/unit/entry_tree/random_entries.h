@@ -7,6 +7,7 @@
 #include <string>
 #include <tuple>
 
+#include "base/attribute_block.h"
 #include "storage/entry_tree.h"
 
 namespace ridgeway {
@@ -60,6 +61,12 @@ class RandomEntries {
       location = {static_cast<uint32_t>(random_() >> 32 >> shift / 2), random_() >> shift};
     }
     if (attributes.is_directory()) attributes.locations.clear();  // See EncodeRecord.
+    // The tree does not parse a block.
+    if (GenerateBelow(4) == 0) {
+      attributes.attribute_block.assign(
+          GenerateBelow(50) == 0 ? kMaxAttributeBlockBytes >> GenerateBelow(4) : GenerateBelow(20),
+          static_cast<char>(random_()));
+    }
     return entry;
   }
 
