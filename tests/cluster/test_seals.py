@@ -5,6 +5,7 @@ import errno
 import pytest
 import ridgeway
 
+from disaster import Disaster
 from local_cluster import wait_until
 
 
@@ -116,3 +117,24 @@ def test_seal_needs_a_grant_for_the_parent(cluster, client, directory, tmp_path)
     entry = client.lookup(f"{root}/0")
     moved = client.update(f"{root}/0", locations=[(2, 9)], if_version=entry.version)
     assert (moved.locations, moved.mtime_ns) == ([(2, 9)], entry.mtime_ns)
+
+
+def test_recovery_unseals_only_a_tree_that_may_have_changed(create_cluster):
+    disaster = Disaster(create_cluster(node_count=5))
+    client, cluster = disaster.client, disaster.cluster
+    for path in ("/intact/part", "/updated"):
+        client.mkdir(path, parents=True)
+        cluster.run("admin", "migrate", path, "--to", disaster.lost_shard)
+    seal_id = client.seal_tree("/intact")
+    disaster.stop_survivor()
+    client.create("/lost/late")
+    client.seal_tree("/lost")
+    updated_entry = client.update("/updated", mode=0o700)
+    disaster.lose_majority()
+    report = cluster.run_json("admin", "recover-shard", *disaster.get_groups_without_majority(),
+                              "--accept-data-loss")
+    assert [item["path"] for item in report["findings"] if item["kind"] == "unsealed"] == ["/lost"]
+    assert [None, None, seal_id] == [
+        client.get_seal(path) for path in ("/lost", "/lost/plain/delegated", "/intact/part")]
+    assert client.lookup("/updated") == updated_entry
+    cluster.run("admin", "check", "--skip-locations")

@@ -28,7 +28,7 @@ class QuotaLimitChecker final : public Feature {
     if (call.operation == "create" && call.status.code() == ErrorCode::kUnavailable &&
         (Now() < call.start_time + 100ms ||
          call.status.message().find("quota's shard") != std::string::npos) &&
-        call.status.message().find("remembers") == std::string::npos) {
+        call.status.message().find("remembers") == std::string::npos && !IsLocked(target)) {
       return CheckRefusal(call, target);
     }
     const bool is_move = call.operation == "rename" || call.operation == "restore_trash";
@@ -39,6 +39,12 @@ class QuotaLimitChecker final : public Feature {
       if (IsBelowQuota(target, path) && !(is_move && IsBelowQuota(call.path, path)))
         CheckGrowth(call, path);
     }
+  }
+
+  // A create that waits for an undecided transaction fails with the same message.
+  bool IsLocked(std::string_view path) const {
+    return std::ranges::any_of(world_.observer().shards(),
+                               [&](const auto& item) { return item.second.HasLockOn(path); });
   }
 
   bool HasAlwaysHeld(const std::string& path, TimePoint start,

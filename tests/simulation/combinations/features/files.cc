@@ -53,7 +53,7 @@ class FileWorkload final : public Feature {
 
   void UpdateFile(const std::string& path) {
     world_.clients().Lookup(path, [this](const CallRecord& lookup) {
-      if (!lookup.status.ok() || lookup.GetValue<Entry>().is_directory()) return;
+      if (!lookup.status.ok() || lookup.GetValue<Entry>().locations.empty()) return;
       world_.clients().UpdateFile(lookup.path, lookup.GetValue<Entry>());
     });
   }
