@@ -102,6 +102,11 @@ def test_clients_page(create_cluster):
     assert "committed 4000 files" in output and "resolved 4000 files" in output
 
 
+def test_datasets_page(cluster):
+    code, = Page("docs/datasets.md").get_code("python")
+    assert run_code([sys.executable, "-c", code], cluster, cluster.directory).count("part-0") == 1
+
+
 def test_command_line_page(cluster):
     create_dataset(cluster)
     page = Page("docs/command-line.md")
@@ -153,11 +158,12 @@ def test_import_of_a_file_system(cluster, tmp_path):
     script, = Page("docs/command-line.md").get_code("bash", "Importing an existing file system")
     run_shell([f"SOURCE={tmp_path}\n{script}"], cluster)
     entries = cluster.export_entries("/imported")
-    assert len(entries) == 3
+    assert len(entries) == 4 and entries["/imported/link"]["link_target"] == "a b"
     for name in names:
         entry, attributes = entries[f"/imported/{name}"], (tmp_path / name).stat()
         assert (entry["size"], entry["mtime_ns"]) == (4, attributes.st_mtime_ns)
         assert entry["locations"] == [{"server": 1, "object": attributes.st_ino}]
+        assert (entry["mode"], entry["uid"]) == (attributes.st_mode & 0o7777, attributes.st_uid)
 
 
 def test_catch_up_deletes_nothing_after_a_failed_import(create_cluster, tmp_path):
@@ -173,8 +179,7 @@ def test_catch_up_deletes_nothing_after_a_failed_import(create_cluster, tmp_path
     catch_up = ["bash", "-c", script.replace("ridgeway import", "ridgeway import --update")]
     run_code(catch_up, cluster, cluster.directory.parent, expected_status=1)
     assert sorted(cluster.export_entries("/imported")) == ["/imported/output", "/imported/sample"]
-    cluster.run("rm", "-r", "--permanent", "/imported/output")
-    run_code(catch_up, cluster, cluster.directory.parent)
+    run_shell([script.replace("ridgeway import", "ridgeway import --mirror /imported")], cluster)
     assert cluster.run("find", "/imported", "--type", "f").stdout == "/imported/output/sample\n"
 
 

@@ -93,16 +93,15 @@ def test_update_refuses_a_misspelled_version(cluster, directory, name):
 def test_catch_up_gives_each_location_one_owner(cluster, tmp_path):
     page = Page("docs/command-line.md")
     first_import, = page.get_code("bash", "Importing an existing file system")
-    catch_up = first_import.replace("ridgeway import", "ridgeway import --update")
+    catch_up = first_import.replace("ridgeway import", "ridgeway import --mirror /imported")
     for name in ("old", "kept"):
         (tmp_path / name).write_text("data")
     os.utime(tmp_path / "kept", ns=(0, -1_500_000_000))
     run_shell([f"SOURCE={tmp_path}\n", first_import], cluster)
-    cluster.run("create", "/imported/native", "--location", "2:1")
     (tmp_path / "old").rename(tmp_path / "new")
     run_shell([f"SOURCE={tmp_path}\n", catch_up], cluster)
     entries = cluster.export_entries("/imported")
-    assert sorted(entries) == ["/imported/kept", "/imported/native", "/imported/new"]
+    assert sorted(entries) == ["/imported/kept", "/imported/new"]
     assert entries["/imported/kept"]["mtime_ns"] == -1_500_000_000
 
 
