@@ -131,7 +131,7 @@ TEST_P(FeatureVersionTest, LoggedWriteWithAnUnknownOperationEndsTheNode) {
   WriteBatchHeader().AppendTo(entry);
   const size_t operation_offset = entry.size();
   AppendRequest({.operation = Operation::kRemoveTree, .path = "/a"}, entry);
-  ++entry[operation_offset];
+  entry[operation_offset] = static_cast<char>(Operation::kControl) - 1;  // The last unused number.
   cluster_->GetMachine(1).GetProcess()->GetLoop().Yield(
       [&] { cluster_->FindMember(1)->replicas().FindReplica(kFirstShard)->Apply(0, entry); });
   ExpectExit("an entry of a later release");
