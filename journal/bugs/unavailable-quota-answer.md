@@ -20,3 +20,10 @@ last old node has gone, and never afterwards. The rolling test accepts none.
 
 **Wrong guess.** We first suspected an earlier failure of the rolling test, in which `status --wait` timed out on four overloaded cores. Its logs suggest another
 cause: a starved node declines the leadership that the controller wants to return to it.
+
+## Two more answers about quotas, from the random simulation
+
+- `quota ls` omitted the quotas of a shard whose disks were full, and exited with 0, as in 0.2.0. The shard counted the listing as logged work and refused it, and the
+  command took the refusal for an empty page. Both are fixed. The other callers of that relay already checked the error.
+- After a migration of a quota's directory, its new shard confirmed an unconfirmed restriction until its first poll of a silent shard had failed. Creates got
+  `quota_exceeded` at 5 of 6 entries, since the saved reply of the silent shard still had two files that had left it.

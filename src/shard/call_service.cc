@@ -135,7 +135,9 @@ std::optional<Conflict> FindAwaitedHandover(const ShardState& state, const pb::I
 // The other calls end work that holds locks, or protect data as the garbage settings and repairs
 // do.
 bool StartsLoggedWork(const pb::ShardRequest& request) {
-  if (request.has_admin()) return !request.admin().has_describe() && !request.admin().has_repair();
+  if (const pb::ShardAdminRequest& admin = request.admin(); request.has_admin()) {
+    return !admin.has_describe() && !admin.has_list_quotas_after() && !admin.has_repair();
+  }
   return request.command().has_prepare() || request.garbage().command().has_acknowledge() ||
          request.quota().has_set() || request.quota().has_clears();
 }

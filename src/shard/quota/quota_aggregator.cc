@@ -80,9 +80,13 @@ pb::QuotaRestriction QuotaAggregator::restriction() const {
   const bool depends_on_unreported_usage =
       !IsRestrictive(ComputeRestriction(limits_, latest_usage_)) &&
       (was_unconfirmed_ || (has_failed_poll && missing_checksum_ != 0));
-  restriction.set_is_unconfirmed(
-      IsRestrictive(restriction) &&
-      ((HasSilentOwner() && missing_checksum_ != 0) || depends_on_unreported_usage));
+  const bool depends_on_saved_usage =
+      was_unconfirmed_ && std::ranges::any_of(members_, [](const auto& member) {
+        return member.second.replied_round == 0 && member.second.reply.partition_count() > 0;
+      });
+  restriction.set_is_unconfirmed(IsRestrictive(restriction) &&
+                                 ((HasSilentOwner() && missing_checksum_ != 0) ||
+                                  depends_on_unreported_usage || depends_on_saved_usage));
   return restriction;
 }
 

@@ -203,6 +203,10 @@ TEST_F(DiskLimitTest, DiskWithoutFreeSpaceKeepsItsReserveForDeletesAndRestarts) 
   EXPECT_THAT(DeleteMany(test_, paths), ElementsAre(kOk));
   ASSERT_TRUE(repeat_until_timeout([&] { return test_.StartDelete("/missing"); }));
   EXPECT_EQ(test_.Lookup("/kept"), kOk);
+  pb::ControlRequest list_quotas;
+  list_quotas.mutable_relay()->set_shard(kFirstShard);
+  list_quotas.mutable_relay()->mutable_request()->set_list_quotas_after("");
+  EXPECT_EQ(test_.cluster().Control(list_quotas)->relay().message(), "");
 
   RestartNodes();
   test_.ReplaceClient();

@@ -205,5 +205,20 @@ TEST_F(QuotaAggregatorTest, PartitionInTwoRepliesCausesNoRestriction) {
   EXPECT_FALSE(aggregator_.restriction().refuses_entries());
 }
 
+// Its first poll of the silent shard has not failed yet.
+TEST_F(QuotaAggregatorTest, NextLeaderDoesNotConfirmARestrictionFromSavedReplies) {
+  PlaceFragment(1, {}, 80);
+  RunRound();
+  pb::QuotaRestriction restriction;
+  restriction.set_refuses_entries(true);
+  restriction.set_is_unconfirmed(true);
+  QuotaAggregator successor(kDirectoryId, 1, MakeLimits(), restriction);
+  successor.RestoreUsages(aggregator_.SaveUsages());
+  ASSERT_THAT(successor.StartRound(/*shard_count=*/4, now_), ElementsAre(1, 2));
+  successor.FinishPoll(1, &replies_[1]);
+  successor.SumReplies(now_);
+  EXPECT_TRUE(successor.restriction().is_unconfirmed());
+}
+
 }  // namespace
 }  // namespace ridgeway
