@@ -42,6 +42,10 @@ install(PROGRAMS ${packaging_directory}/raise-socket-buffer-limits DESTINATION l
 install(PROGRAMS ${packaging_directory}/mount.ridgeway TYPE SBIN)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/ridgeway)
 install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/ridgeway RENAME copyright)
+if(IPSEC_MB_LIBRARY)
+  install(FILES /usr/share/doc/libipsec-mb-dev/copyright OPTIONAL
+    DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/ridgeway RENAME copyright.intel-ipsec-mb)
+endif()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME ridgeway)

@@ -29,8 +29,10 @@ KeyLabel HashToLabel(std::string_view bytes);
 // BLAKE2b with 256 bits of output.
 SecretKey HashToKey(std::string_view bytes);
 
-// Both produce the same bytes. libsodium is faster for short messages, but needs AES-NI.
-enum class AeadLibrary : uint8_t { kSodium, kOpenSsl };
+// All produce the same bytes. In the order of their speed for short messages: Intel's IPsec-MB
+// needs AVX2, libsodium needs AES-NI, and OpenSSL runs anywhere. See
+// journal/design/aead-library.md.
+enum class AeadLibrary : uint8_t { kIpsecMb, kSodium, kOpenSsl };
 AeadLibrary GetPreferredAeadLibrary();
 
 // Writes plaintext.size() + kTagBytes bytes to `output`.

@@ -24,6 +24,33 @@ TEST(AeadTest, BothLibrariesProduceTheSameBytes) {
   }
 }
 
+// Each library has separate code for many lengths of the last blocks.
+TEST(AeadTest, PreferredLibraryMatchesOpenSslAtEveryLength) {
+  const Nonce nonce = NonceSequence(NonceSequence::Direction::kRequest).GenerateNonce();
+  std::string bytes(kMaxDatagramBytes, '\0');
+  FillRandom(bytes.data(), bytes.size());
+  for (size_t size = 0; size <= bytes.size(); ++size) {
+    const SecretKey key = GenerateTicketKey();
+    const auto plaintext = size == 0 ? std::string_view() : std::string_view(bytes).substr(0, size);
+    const auto header =
+        size % 81 == 1 ? std::string_view() : std::string_view(bytes).substr(0, size % 81);
+    std::string sealed(size + kTagBytes, '\0');
+    std::string expected = sealed;
+    SealMessage(key, nonce, header, plaintext, sealed.data());
+    SealMessage(key, nonce, header, plaintext, expected.data(), AeadLibrary::kOpenSsl);
+    ASSERT_EQ(sealed, expected) << size;
+    std::string opened(size + 1, '!');
+    if (GetPreferredAeadLibrary() == AeadLibrary::kIpsecMb) {
+      ASSERT_TRUE(OpenMessage(key, nonce, header, sealed, opened.data(), AeadLibrary::kSodium));
+      opened.assign(size + 1, '!');
+    }
+    ASSERT_TRUE(OpenMessage(key, nonce, header, sealed, opened.data())) << size;
+    ASSERT_EQ(opened, std::string(plaintext) + '!');
+    sealed[size * 7 % sealed.size()] ^= 1;
+    ASSERT_FALSE(OpenMessage(key, nonce, header, sealed, opened.data())) << size;
+  }
+}
+
 TEST(AeadTest, NoncesDifferBetweenDrawsSequencesAndDirections) {
   NonceSequence replies(NonceSequence::Direction::kReply);
   const Nonce first = replies.GenerateNonce();
