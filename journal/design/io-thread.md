@@ -31,3 +31,8 @@ One node with one replica on two cores, real-time, `peak` with 4,000 clients and
 | 1 | 110,000/s, under a profiler | 25 / 119 | 8.7, saturated |
 
 At 110,000/s, `sendmmsg` took 52% of the node's CPU time, half of that for the loopback's delivery to the client. `recvmmsg` took 7%, the thread's sleeps 5%, and all cryptography 7%.
+
+## The default
+
+New nodes get two threads if the host has two cores for each, and added nodes follow the existing ones. Two steps of the manual of 0.2.0 limit this. It ran `host configure` and then enabled one unit for each core,
+so that command keeps one thread unless it gets `--threads` or `--nodes`. And its `--initial-nodes 96` would have waited forever for 48 nodes, so without those options the number counts cores.

@@ -4,7 +4,7 @@
 Traces attributed about 45% of the gap to CPU for each operation, 30% to short overloads of one node, and 25% to cores that halt and resume late.
 
 **Choice.** Give each node a state thread and an I/O thread. Keep the relays, and trigger them by the shard's own queue. Do not build forwarding now.
-We expected the combination of both to win, and it did not. None of this is in the product yet.
+We expected the combination of both to win, and it did not. [io-thread.md](io-thread.md) describes the thread as it was built.
 
 ## Options
 
