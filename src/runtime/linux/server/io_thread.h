@@ -109,8 +109,8 @@ class IoThread final : private LinuxEventLoop::Watcher {
 
   // Written by the thread.
   alignas(kCacheLineBytes) std::atomic<uint64_t> sent_datagram_count_ = 0;
-  std::atomic<Duration> send_time_{};
-  std::atomic<Duration> busy_time_{};
+  std::atomic<Duration> send_time_ = Duration::zero();
+  std::atomic<Duration> busy_time_ = Duration::zero();
   alignas(kCacheLineBytes) Worker worker_;
 };
 
