@@ -35,6 +35,7 @@ bool IsOutdated(const pb::DirectoryChange& state, const pb::DirectoryChange& new
 // An entry or a partition that the recovery has created has no attributes.
 pb::DirectoryChange FindNewestState(const BoundaryDirectory& directory) {
   std::vector<pb::DirectoryChange> states;
+  states.reserve(directory.links.size() + directory.copies.size());
   for (const ParentLink& link : directory.links) states.push_back(GetState(link));
   for (const PartitionCopy* copy : directory.copies) states.push_back(GetState(copy));
   pb::DirectoryChange newest = std::ranges::max(states, {}, [](const pb::DirectoryChange& state) {

@@ -1,11 +1,13 @@
 """`import --mirror`, and what it shares with `import --update`."""
 
 import json
+import signal
+import subprocess
 
 import pytest
 import ridgeway
 
-from local_cluster import wait_until
+from local_cluster import get_program_path, wait_until
 
 END_MARKER = (9, 9)
 
@@ -72,6 +74,33 @@ def test_mirror_converges_and_frees_only_what_its_input_lacks(cluster, client, d
     import_lines(cluster, directory, lines, "--mirror", directory)
     assert dict(client.walk(directory)) == entries
     assert entries[f"{directory}/unchanged"] == unchanged_entry
+
+
+def test_killed_mirror_frees_no_location_of_its_input(cluster, client, directory, tmp_path):
+    count = 3000
+    import_lines(cluster, directory, [make_file(f"/old/{index}", index, count + index)
+                                      for index in range(count)])
+    # Each file is renamed, and loses its second location.
+    lines = [make_file(f"{directory}/new/{index}", index) for index in range(count)]
+    input_path = tmp_path / "input.jsonl"
+    input_path.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    arguments = ["import", str(input_path), "--mirror", directory]
+
+    def count_files(path):
+        return sum(1 for _ in client.list(path)) if client.lookup_many([path])[0] else 0
+
+    for has_phase_started in (lambda: count_files(f"{directory}/new") > 0,
+                              lambda: count_files(f"{directory}/old") < count):
+        with subprocess.Popen([get_program_path("ridgeway"), "--config", cluster.config_path,
+                               *arguments]) as process:
+            while process.poll() is None and not has_phase_started():
+                pass
+            process.kill()
+        assert process.returncode in (0, -signal.SIGKILL)
+    cluster.run(*arguments)
+    assert [entry.name for entry in client.list(directory)] == ["new"]
+    assert count_files(f"{directory}/new") == count
+    assert collect_garbage(client, directory) == list(range(count, 2 * count))
 
 
 def test_update_rewrites_no_unchanged_file_and_frees_no_location_of_its_input(cluster, client,

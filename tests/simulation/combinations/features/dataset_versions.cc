@@ -92,14 +92,14 @@ class DatasetVersions final : public Feature {
     options.attributes.link_target = paths_.SelectDirectory();
     world_.clients().StartCall(
         {.operation = "create", .path = path}, {},
-        [&](AsyncClient& client, auto done) { client.Create(path, options, done); });
+        [&](AsyncClient& client, const auto& done) { client.Create(path, options, done); });
   }
 
   void UpdateAttributes(const std::string& path) {
     const UpdateOptions options{.attributes = MakeAttributes(++write_count_)};
     world_.clients().StartCall(
         {.operation = "update_attributes", .path = path}, {},
-        [&](AsyncClient& client, auto done) { client.Update(path, options, done); });
+        [&](AsyncClient& client, const auto& done) { client.Update(path, options, done); });
   }
 
   std::vector<std::string> ListSealedPaths() {
@@ -118,7 +118,7 @@ class DatasetVersions final : public Feature {
     World::AwaitCall(actor, [&](const auto& done) {
       world_.clients().StartCall(
           {.operation = "unseal_tree", .path = path}, done,
-          [&](AsyncClient& client, auto callback) { client.UnsealTree(path, callback); });
+          [&](AsyncClient& client, const auto& callback) { client.UnsealTree(path, callback); });
     });
   }
 
@@ -133,7 +133,7 @@ class DatasetVersions final : public Feature {
         [](const CallRecord& call) {
           if (call.status.ok()) RIDGEWAY_COVER("combination.tree_sealed");
         },
-        [&](AsyncClient& client, auto done) { client.SealTree(path, done); });
+        [&](AsyncClient& client, const auto& done) { client.SealTree(path, done); });
   }
 
   // Returns nothing after an error.
@@ -142,9 +142,10 @@ class DatasetVersions final : public Feature {
     EntryPage entries;
     do {
       const CallRecord call = World::AwaitCall(actor, [&](const auto& done) {
-        world_.clients().StartCall(
-            {.operation = "list_page", .path = path}, done,
-            [&](AsyncClient& client, auto callback) { client.ListPage(path, options, callback); });
+        world_.clients().StartCall({.operation = "list_page", .path = path}, done,
+                                   [&](AsyncClient& client, const auto& callback) {
+                                     client.ListPage(path, options, callback);
+                                   });
       });
       if (!call.status.ok()) return std::nullopt;
       const auto& page = call.GetValue<DirectoryPage>();
