@@ -1,9 +1,11 @@
-"""Reads that follow symbolic links, for the fsspec file system."""
+"""Reads and writes that follow symbolic links, for the fsspec file system."""
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import itertools
+import posixpath
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
@@ -54,3 +56,38 @@ class LinkFollower:
             if not is_refusal(error):
                 raise
         return scan(self._client.resolve_path(path))
+
+    def resolve_written_path(self, path: str, is_exclusive: bool) -> tuple[str, Entry | None]:
+        """Returns the path that open(2) would write, and its entry if that is known to exist."""
+        try:
+            entry = self._client.lookup(path)
+        except NotADirectoryError:
+            parent, name = posixpath.split(path)
+            with contextlib.suppress(NotADirectoryError):
+                if (resolved := self._resolve_new_path(parent)) != parent:
+                    return self.resolve_written_path(posixpath.join(resolved, name), is_exclusive)
+            return path, None
+        except OSError:  # `close` reports a lasting error. A finalizer then replaces no data.
+            return path, None
+        if is_exclusive or entry.link_target is None:
+            return path, entry
+        return self.resolve_written_path(self._resolve_new_path(path), is_exclusive)
+
+    def _resolve_new_path(self, path: str) -> str:
+        """As resolve_path, but the last components of the result may be missing."""
+        with contextlib.suppress(FileNotFoundError):
+            return self._client.resolve_path(path)
+        parent, name = posixpath.split(path)
+        parent = self._resolve_new_path(parent)
+        path = posixpath.join(parent, name)
+        try:
+            target = self._client.lookup(path).link_target
+        except FileNotFoundError:
+            return path
+        if target is None:
+            return path
+        path = "/" if target.startswith("/") else parent
+        for name in filter(lambda name: name not in ("", "."), target.split("/")):
+            path = (posixpath.dirname(path) if name == ".."
+                    else self._resolve_new_path(posixpath.join(path, name)))
+        return path

@@ -66,11 +66,7 @@ def record_move(file_system: AbstractFileSystem, source: str, destination: str |
 class WriteOrder:
     """What the other writers of this process have done to the file of `writer`."""
 
-    def __init__(self, writer: FileWriter) -> None:
-        try:
-            entry = writer.fs.client.lookup(writer.path)
-        except OSError:  # `close` reports a lasting error. A finalizer then replaces no data.
-            entry = None
+    def __init__(self, writer: FileWriter, entry: Entry | None) -> None:
         key = _get_key(writer.fs, writer.path)
         file = _tracked_files.get(key)
         if file is None or not file.has_contents_of(entry):

@@ -32,6 +32,7 @@ from ridgeway._call_stack import (find_wrapper_exception, is_below_finalizer,
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._finalizers import call_after_other_finalizers
+from ridgeway._links import LinkFollower
 from ridgeway._new_object import NewObject
 from ridgeway._replaced_files import preserve_file
 from ridgeway._unclosed_writers import open_writers
@@ -127,7 +128,8 @@ class FileWriter(io.BufferedIOBase):
         self._opening_thread = threading.current_thread()
         self.is_unclosed = False  # The program has left it to a finalizer or to the exit.
         self._former_file_description: str | None = None
-        self.order = WriteOrder(self)
+        self.path, entry = LinkFollower(file_system.client).resolve_written_path(path, "x" in mode)
+        self.order = WriteOrder(self, entry)
         self.order.file.writers[self] = None
         self._is_finished = False
         open_writers[self] = self._output

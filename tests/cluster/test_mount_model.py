@@ -7,10 +7,14 @@ import random
 import signal
 import stat
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from mounts import manage_mounts
+from local_cluster import wait_until
+from mounts import create_mount, manage_mounts
+
+__all__ = ["create_mount"]  # A fixture.
 
 STEP_COUNT = int(os.environ.get("RIDGEWAY_MOUNT_STEP_COUNT", 2500))
 FIRST_SEED = int(os.environ.get("RIDGEWAY_MOUNT_SEED", 1))
@@ -67,7 +71,8 @@ class Caller:
     def run_call(self, name, *arguments):
         calls = {
             "open": self.open_file, "close": self.close_file, "read_file": read_file,
-            "set_time": set_time, "listdir": lambda path: sorted(os.listdir(path)),
+            "describe_tree": describe_tree, "set_time": set_time,
+            "listdir": lambda path: sorted(os.listdir(path)),
             "lstat": lambda path: describe_attributes(os.lstat(path)),
             "fstat": lambda descriptor: describe_attributes(os.fstat(descriptor)),
             "symlink": lambda path, target: os.symlink(target, path),
@@ -179,3 +184,38 @@ def test_random_calls(create_cluster, tmp_path, mount_count, has_faults, options
         mounts = [create_mount(*options) for _ in range(mount_count)]
         with inject_node_faults(cluster, seed) if has_faults else contextlib.nullcontext():
             compare_random_calls(mounts, local_root, seed)
+
+
+def run_concurrent_calls(roots, seed):
+    """Returns the names of the calls that failed, with their errors."""
+    def run_calls(index):
+        generator = random.Random(seed * 100 + index)
+        caller = Caller(roots[index % len(roots)])
+        calls = [draw_call(generator) for _ in range(STEP_COUNT // 4)]
+        results = [(call[0], caller.run_call(*call))
+                   for call in calls + [("close", slot) for slot in range(3)]
+                   if not isinstance(call[1], list) or call[1][0] in caller.descriptors]
+        return {(name, result) for name, result in results
+                if isinstance(result, str) and result.startswith("E")}
+
+    with ThreadPoolExecutor(8) as pool:
+        return set().union(*pool.map(run_calls, range(8)))
+
+
+@pytest.mark.parametrize("options", [[], ["--file-ttl", 60, "--max-cached-names", 2]])
+def test_concurrent_calls_on_one_mount_never_conflict(create_mount, options):
+    mount = create_mount(*options)
+    errors = run_concurrent_calls([mount.path], FIRST_SEED)
+    assert {item for item in errors if item[1] in ("ESTALE", "EIO", "ETIMEDOUT")} == set()
+    assert describe_tree(mount.path) == describe_tree(create_mount().path)
+
+
+def test_concurrent_calls_on_two_mounts_lose_no_object(create_mount, tmp_path):
+    mounts = [create_mount("--directory-ttl", 0.05) for _ in range(2)]
+    errors = run_concurrent_calls([mount.path for mount in mounts], FIRST_SEED)
+    assert {item for item in errors if item[1] in ("EIO", "ETIMEDOUT")} == set()
+    expected_tree = describe_tree(create_mount().path)
+    for mount in mounts:
+        wait_until(lambda: Caller(mount.path).run_call("describe_tree", "/") == expected_tree,
+                   "the expiry of cached directories")
+    wait_until(lambda: not list(tmp_path.glob("objects/0/.staging/*")), "an empty staging area")
