@@ -44,8 +44,9 @@ class LinkFollower:
         return self._client.resolve_path(path)
 
     def list(self, path: str, prefix: str = "") -> Iterator[Entry]:
-        return self.scan_directory(path, functools.partial(self._client.list, prefix=prefix)
-                                   if prefix else self._client.list)
+        if not prefix:
+            return self.scan_directory(path, self._client.list)
+        return self.scan_directory(path, functools.partial(self._client.list, prefix=prefix))
 
     def scan_directory(self, path: str, scan: Callable[[str], Iterator[Item]]) -> Iterator[Item]:
         """Returns scan(path), or the scan of the directory to which its links lead."""

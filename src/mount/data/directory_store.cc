@@ -6,7 +6,6 @@
 #include <sodium.h>
 #include <sys/stat.h>
 
-#include <filesystem>
 #include <mutex>
 
 #include "base/check.h"
@@ -28,13 +27,6 @@ Status ToStoreError(const Status& status) {
 
 Status MakeStoreError(std::string_view action, std::string_view path) {
   return ToStoreError(MakeSystemError(action, path));
-}
-
-Status CreateParentDirectories(const std::string& path) {
-  std::error_code error;
-  std::filesystem::create_directories(GetParentPath(path), error);
-  errno = error.value();
-  return error ? MakeStoreError("create the directory of", path) : Status();
 }
 
 std::string FormatPath(const std::string& path_template, const Location& location) {
@@ -119,7 +111,8 @@ class DirectoryStore final : public ObjectStore {
   std::string GetPath(const Location& location) const {
     return FormatPath(path_template_, location);
   }
-  Status SyncAncestors(const std::string& directory, bool is_new);
+  Status CreateDirectory(const std::string& directory);
+  Status SyncAncestors(const std::string& directory);
 
   const std::string path_template_;
   const std::string base_directory_;
@@ -168,7 +161,7 @@ Result<std::shared_ptr<StagedObject>> DirectoryStore::CreateObject() {
     location.object >>= 1;
   } while (access(GetPath(location).c_str(), F_OK) == 0);
   std::string path = fmt::format("{}/.staging/{}", base_directory_, location.object);
-  RIDGEWAY_RETURN_IF_ERROR(CreateParentDirectories(path));
+  RIDGEWAY_RETURN_IF_ERROR(CreateDirectory(std::string(GetParentPath(path))));
   Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
   if (!file.IsOpen()) return MakeStoreError("create", path);
   return {std::make_shared<StagedFile>(*this, std::move(file), std::move(path), location)};
@@ -177,30 +170,40 @@ Result<std::shared_ptr<StagedObject>> DirectoryStore::CreateObject() {
 Status DirectoryStore::MoveObject(const std::string& staging_path, const Location& location) {
   const std::string path = GetPath(location);
   const std::string directory(GetParentPath(path));
-  const bool is_new_directory = access(directory.c_str(), F_OK) != 0;
-  if (is_new_directory) RIDGEWAY_RETURN_IF_ERROR(CreateParentDirectories(path));
+  RIDGEWAY_RETURN_IF_ERROR(CreateDirectory(directory));
   if (rename(staging_path.c_str(), path.c_str()) != 0) {
     return MakeStoreError("commit the staged object", staging_path);
   }
   Status status = SyncParentDirectory(path);
-  if (status.ok()) status = SyncAncestors(directory, is_new_directory);
+  if (status.ok()) status = SyncAncestors(directory);
   if (!status.ok()) unlink(path.c_str());
   return ToStoreError(status);
 }
 
-Status DirectoryStore::SyncAncestors(const std::string& directory, bool is_new) {
-  if (const std::lock_guard lock(mutex_); !is_new && durable_directories_.contains(directory)) {
-    return {};
+Status DirectoryStore::CreateDirectory(const std::string& directory) {
+  if (IsRootPath(directory) || access(directory.c_str(), F_OK) == 0) return {};
+  RIDGEWAY_RETURN_IF_ERROR(CreateDirectory(std::string(GetParentPath(directory))));
+  {
+    const std::lock_guard lock(mutex_);
+    durable_directories_.erase(directory);
   }
-  struct stat first {};
-  if (stat(directory.c_str(), &first) != 0) return MakeStoreError("stat", directory);
-  for (std::string path = directory; !IsRootPath(path); path = GetParentPath(path)) {
-    const std::string parent(GetParentPath(path));
-    struct stat attributes {};
-    if (stat(parent.c_str(), &attributes) == 0 && attributes.st_dev == first.st_dev &&
-        access(parent.c_str(), R_OK) == 0) {
-      RIDGEWAY_RETURN_IF_ERROR(SyncParentDirectory(path));
-    }
+  if (mkdir(directory.c_str(), 0777) == 0 || errno == EEXIST) return {};
+  return MakeStoreError("create", directory);
+}
+
+// Makes the entries durable that lead to `directory` within its file system.
+Status DirectoryStore::SyncAncestors(const std::string& directory) {
+  if (const std::lock_guard lock(mutex_); durable_directories_.contains(directory)) return {};
+  const std::string parent(GetParentPath(directory));
+  struct stat own_attributes {};
+  struct stat parent_attributes {};
+  if (stat(directory.c_str(), &own_attributes) != 0 ||
+      stat(parent.c_str(), &parent_attributes) != 0) {
+    return MakeStoreError("stat", directory);
+  }
+  if (!IsRootPath(directory) && parent_attributes.st_dev == own_attributes.st_dev) {
+    if (access(parent.c_str(), R_OK) == 0) RIDGEWAY_RETURN_IF_ERROR(SyncParentDirectory(directory));
+    RIDGEWAY_RETURN_IF_ERROR(SyncAncestors(parent));
   }
   const std::lock_guard lock(mutex_);
   if (durable_directories_.size() >= kMaxDurableDirectoryCount) durable_directories_.clear();
