@@ -44,6 +44,7 @@ struct Call {
     kPreferred,  // See RetryPolicy::ChooseTarget.
     kLeader,     // Even if it is suspected.
     kOther,      // Not the node of the last attempt.
+    kRelay,      // Any node without a replica. It refuses the read unless the shard is hot.
   };
 
   // Restarts whenever the call goes to another shard or takes a new sequence.

@@ -92,6 +92,7 @@ class Dispatcher : private ClientTransport::Handler {
   void OnWriteEnded(ShardChannel& channel, const Call& call);
   void ResendWritesToLeader(const ShardChannel& channel, WriteSession& session,
                             const Call* answered_write = nullptr);
+  void ResendLookupsToRelays();
   void EndOutage(TimePoint now);
 
   void RetryCall(Call& call, Duration delay);

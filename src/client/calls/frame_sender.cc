@@ -534,7 +534,8 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
   request.timeout_ms = std::clamp<int64_t>((deadline - now) / 1ms + 1, 1, UINT32_MAX);
   request.route = {choice.route.directory_id, choice.hash, choice.route.version};
   if (IsRead(request.operation)) {
-    request.allows_relay = binding.channel->replicas.GetMask(frame.node) == 0;
+    request.allows_relay = binding.channel->replicas.GetMask(frame.node) == 0 &&
+                           binding.target != Call::Target::kRelay;
     request.hot_shard_digest = policy_.hot_shards().digest();
   } else {
     request.allows_relay = binding.channel->ForwardsWrites(now);

@@ -10,12 +10,21 @@
 
 namespace ridgeway {
 
+inline bool HasRelayTargets(const ReadPlan& plan) {
+  return plan.targets.size() > plan.follower_count;
+}
+
 // What a client knows about hot shards, and where it sends their reads.
 class HotShards {
  public:
-  // Call it for each reply, from any node.
-  void OnReply(const Reply& reply, TimePoint now) {
-    if (!reply.read_plans.empty()) table_.MergePlans(reply.read_plans, now);
+  // Call it for each reply, from any node. Returns true if more shards have relays than before.
+  bool OnReply(const Reply& reply, TimePoint now) {
+    return !reply.read_plans.empty() && MergePlans(reply.read_plans, now);
+  }
+
+  bool HasRelays(ShardId shard) const {
+    const ReadPlan* const plan = table_.FindPlan(shard);
+    return plan != nullptr && HasRelayTargets(*plan);
   }
 
   // Returns the follower or relay for one datagram of reads, or nothing if the usual replica should
@@ -59,18 +68,13 @@ class HotShards {
   uint64_t relayed_frame_count() const { return relayed_frame_count_; }
 
  private:
+  bool MergePlans(std::string_view encoded, TimePoint now);
   std::optional<Address> ChooseFromPlans(ShardId shard, EventLoop& loop, const Address* excluded);
-  const ReadPlan* PredictPlan(ShardId shard);
 
   HotShardTable table_;
   uint64_t relayed_frame_count_ = 0;
-
-  // See PredictPlan.
   ShardId last_hot_shard_ = 0;
-  uint64_t hot_read_count_ = 0;  // Consecutive.
-  ShardId predicted_shard_ = 0;
-  uint32_t remaining_prediction_count_ = 0;
-  uint32_t unconfirmed_prediction_count_ = 0;
+  uint32_t hot_read_mask_ = 0;  // For each recent read, whether its shard had relays.
 };
 
 }  // namespace ridgeway

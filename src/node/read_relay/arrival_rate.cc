@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kLateFrameLifetime = 1s;
 constexpr Duration kMaxStall = 400ms;  // A longer gap is a fall of the rate.
 constexpr int kMaxOfferedRatio = 2;
+constexpr Duration kMinBacklogDelay = 5ms;
+constexpr double kMinBacklogCount = 256;
 
 }  // namespace
 
@@ -27,6 +29,13 @@ void ArrivalRate::Update(TimePoint now, Duration elapsed) {
   late_count_ = std::clamp(late_count_ + long_term_rate_ * arrival_seconds - count, 0.0,
                            long_term_rate_ * ToSeconds(kMaxStall));
   const double sent_count = std::max(count + late_count_ - previous_late_count, 0.0);
+  if (delay < kMinBacklogDelay) {
+    backlog_.reset();
+  } else {
+    if (!backlog_) backlog_ = {.start_time = now - elapsed};
+    backlog_->last_arrival = now - delay;
+    backlog_->count += count;
+  }
   // Late frames that never arrive were never sent.
   const double unsent_count = GetAveragingGain(elapsed, kLateFrameLifetime) * late_count_;
   late_count_ -= unsent_count;
@@ -38,6 +47,13 @@ void ArrivalRate::Update(TimePoint now, Duration elapsed) {
   received_per_second_ += gain * (count / seconds - received_per_second_);
   arrival_time_per_second_ += gain * (arrival_seconds / seconds - arrival_time_per_second_);
   rate_ = frames_per_second_ / arrival_time_per_second_;
+}
+
+double ArrivalRate::GetBacklogRate() const {
+  if (!backlog_ || backlog_->count < kMinBacklogCount + long_term_rate_ * ToSeconds(kMaxStall / 4))
+    return 0;
+  return backlog_->count /
+         ToSeconds(std::max(backlog_->last_arrival - backlog_->start_time, kMinBacklogDelay / 5));
 }
 
 }  // namespace ridgeway

@@ -39,11 +39,26 @@ class ArrivalRate {
   double long_term_rate() const { return long_term_rate_; }
   Duration queue_delay() const { return queue_delay_; }
 
+  // True if the last frame of the last interval had waited in a queue.
+  bool HasBacklog() const { return backlog_.has_value(); }
+  // The rate at which the frames of that queue have arrived. Unlike rate(), it shows a rise of any
+  // size after one interval. Returns 0 without a queue, or if chance or a stall of the network
+  // could explain it.
+  double GetBacklogRate() const;
+
  private:
+  // The frames that were served since the queue began.
+  struct Backlog {
+    TimePoint start_time;
+    TimePoint last_arrival;
+    double count = 0;
+  };
+
   double count_ = 0;  // In this interval.
   std::optional<TimePoint> last_arrival_;
   Duration queue_delay_{};  // At the end of the last interval.
   double late_count_ = 0;
+  std::optional<Backlog> backlog_;
 
   // Moving averages, for each second of the loop's time.
   double frames_per_second_ = 0;

@@ -14,9 +14,11 @@ enum class HotReadMessage : uint8_t {
   kBatch = 1,       // Shard, batch id, BatchKind; a request frame.
   kBatchReply = 2,  // The same fields; a reply frame. A batch may have several.
   kLoadQuery = 3,   // The time of the query in ns, and the sender's average frame rate.
-  kLoadAnswer = 4,  // That time, the sender's NodeLoadSample, and whether it shares the rise.
-  kReadRate = 5,    // To a leader: its shard, that shard's rate at the sender, the sender's rate.
-  kReadPlans = 6,   // No field; encoded ReadPlans.
+  // That time, the sender's NodeLoadSample, whether it shares the rise, and (except from release
+  // 0.2.0) whether it has a queue.
+  kLoadAnswer = 4,
+  kReadRate = 5,   // To a leader: its shard, that shard's rate at the sender, the sender's rate.
+  kReadPlans = 6,  // No field; encoded ReadPlans.
 };
 
 // What the reads of a batch have in common. An answer may depend on the client's version, so a
@@ -40,7 +42,7 @@ struct BatchKind {
 inline void SendHotReadMessage(PeerMessenger& messenger, NodeId peer, PeerPriority priority,
                                HotReadMessage type, std::initializer_list<uint64_t> fields,
                                std::string_view body = {}) {
-  constexpr size_t kMaxFieldCount = 4;
+  constexpr size_t kMaxFieldCount = 5;
   RIDGEWAY_CHECK(fields.size() <= kMaxFieldCount);
   char header[1 + kMaxFieldCount * kMaxVarintBytes] = {static_cast<char>(type)};
   char* end = header + 1;

@@ -8,10 +8,10 @@
 namespace ridgeway {
 namespace {
 
-constexpr size_t kSampleCount = 11;
+constexpr Duration kMinQueueDelay = 2ms;
 constexpr Duration kQueryInterval = 100ms;
 constexpr double kMinFrameRate = 1000;
-constexpr Duration kSampleLifetime = 2 * int{kSampleCount} * kQueryInterval;
+constexpr Duration kSampleLifetime = 2 * int{PeerLoadSampler::kSampleCount} * kQueryInterval;
 // A load is rising above this multiple of its baseline, so until an ArrivalRate has settled.
 constexpr double kRiseFactor = 1.15;
 constexpr Duration kBaselineTimeConstant = 3 * ArrivalRate::kLongTimeConstant;
@@ -70,10 +70,11 @@ void PeerLoadSampler::AnswerQuery(NodeId peer, ByteReader& reader) {
   if (!reader.ok()) return;
   const bool shares_rise = local_load_.frame_rate > kRiseFactor * baseline_frame_rate_ &&
                            peer_average_rate < kLocalRiseFactor * average_frame_rate_;
-  SendHotReadMessage(
-      messenger_, peer, PeerPriority::kDatagram, HotReadMessage::kLoadAnswer,
-      {query_time_ns, static_cast<uint64_t>(local_load_.frame_rate),
-       static_cast<uint64_t>(local_load_.utilization * 1000), shares_rise ? 1U : 0U});
+  const bool has_queue = frame_delay_ >= kMinQueueDelay && loop_.Now() - frame_time_ < frame_delay_;
+  SendHotReadMessage(messenger_, peer, PeerPriority::kDatagram, HotReadMessage::kLoadAnswer,
+                     {query_time_ns, static_cast<uint64_t>(local_load_.frame_rate),
+                      static_cast<uint64_t>(local_load_.utilization * 1000), shares_rise ? 1U : 0U,
+                      has_queue ? 1U : 0U});
 }
 
 void PeerLoadSampler::RecordAnswer(NodeId peer, ByteReader& reader) {
@@ -81,7 +82,8 @@ void PeerLoadSampler::RecordAnswer(NodeId peer, ByteReader& reader) {
                           .queried_at = TimePoint(Duration(reader.ReadBoundedVarint(INT64_MAX))),
                           .load = {static_cast<double>(reader.ReadVarint()),
                                    static_cast<double>(reader.ReadVarint()) / 1000},
-                          .shares_rise = reader.ReadBoundedVarint(1) != 0};
+                          .shares_rise = reader.ReadBoundedVarint(1) != 0,
+                          .has_queue = !reader.empty() && reader.ReadVarint() != 0};
   if (!reader.ok()) return;
   RecordFrameRate(peer, answer.load.frame_rate);
   std::erase_if(samples_, [&](const PeerSample& sample) { return sample.node == peer; });
@@ -104,9 +106,10 @@ absl::btree_set<NodeId> PeerLoadSampler::FindLoadedNodes(double frame_rate) {
   return nodes;
 }
 
-bool PeerLoadSampler::IsRiseLocal(TimePoint since) const {
+bool PeerLoadSampler::IsRiseLocal(TimePoint since, bool requires_empty_queues) const {
   const size_t vote_count = std::ranges::count_if(samples_, [&](const PeerSample& sample) {
-    return sample.queried_at >= since && !sample.shares_rise;
+    return sample.queried_at >= since && !sample.shares_rise &&
+           !(requires_empty_queues && sample.has_queue);
   });
   return vote_count > 0 && 2 * vote_count >= std::min(peer_count_, kSampleCount);
 }

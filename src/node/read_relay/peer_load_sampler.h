@@ -23,6 +23,8 @@ std::vector<NodeId> GetLivePeers(const ClusterMap& map, NodeId local_node);
 // Estimates the load of a typical node, by exchanging samples with random peers.
 class PeerLoadSampler {
  public:
+  static constexpr size_t kSampleCount = 11;
+
   PeerLoadSampler(EventLoop& loop, PeerMessenger& messenger, const ClusterMap& map)
       : loop_(loop), messenger_(messenger), map_(map) {}
 
@@ -31,6 +33,12 @@ class PeerLoadSampler {
   void SetLocalLoad(const NodeLoadSample& load, double served_rate);
 
   void HandleMessage(NodeId sender, HotReadMessage type, ByteReader& reader);
+
+  // For the first attempt of each client frame.
+  void ObserveFrame(TimePoint arrival) {
+    frame_time_ = loop_.Now();
+    frame_delay_ = frame_time_ - arrival;
+  }
 
   void QueryPeers(size_t count);
 
@@ -46,8 +54,8 @@ class PeerLoadSampler {
   NodeLoadSample GetTypicalLoad() const;
 
   // Returns true if half of the sampled peers were queried since `since`, and did not share the
-  // rise of this node's load.
-  bool IsRiseLocal(TimePoint since) const;
+  // rise of this node's load. A peer's averages lag its queue by some milliseconds.
+  bool IsRiseLocal(TimePoint since, bool requires_empty_queues) const;
 
   const NodeLoadSample& local_load() const { return local_load_; }
   Duration round_trip() const { return round_trip_; }
@@ -58,6 +66,7 @@ class PeerLoadSampler {
     TimePoint queried_at;
     NodeLoadSample load;
     bool shares_rise = false;
+    bool has_queue = false;
   };
 
   void AnswerQuery(NodeId peer, ByteReader& reader);
@@ -71,6 +80,8 @@ class PeerLoadSampler {
   // Its moving averages until `updated_at_`. The baseline is the slower one.
   double average_frame_rate_ = 0;
   double baseline_frame_rate_ = 0;
+  TimePoint frame_time_;  // Of the last one.
+  Duration frame_delay_{};
   TimePoint updated_at_;
   TimePoint queried_at_;
   size_t peer_count_ = 0;

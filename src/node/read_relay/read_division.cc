@@ -28,17 +28,22 @@ ReadDivision DivideReads(const ReadDemand& demand) {
   const double relay_count =
       std::clamp(std::ceil((moved_rate / rate_per_node - replica_count) / (1 - kBatchedReadCost)),
                  0.0, static_cast<double>(max_relay_count));
-  const double share_count = (1 - kBatchedReadCost) * relay_count + replica_count;
+  const bool spares_leader = demand.has_leader_backlog && relay_count > 0;
+  const double server_count = spares_leader ? follower_count : replica_count;
+  const double share_count = (1 - kBatchedReadCost) * relay_count + server_count;
   // Once the others have caught up with the leader, it must not stay ahead of them.
   const double surrendered_headroom =
-      std::clamp(excess / share_count - rate_per_node, 0.0, demand.peer_headroom);
+      spares_leader ? std::max(demand.leader_headroom, 0.0)
+                    : std::clamp(excess / share_count - rate_per_node, 0.0, demand.peer_headroom);
   excess += surrendered_headroom;
   const double added_load = std::min(excess / share_count, demand.spare_rate_per_node);
   const double relay_rate = relay_count * added_load;
-  const double rate_per_replica = added_load - kBatchedReadCost * relay_rate / replica_count;
+  const double rate_per_replica =
+      added_load - kBatchedReadCost * relay_rate / std::max(server_count, 1.0);
   const double unmoved_rate = excess - share_count * added_load;
-  const double leader_rate = std::max(
-      demand.leader_headroom - surrendered_headroom + rate_per_replica + unmoved_rate, 0.0);
+  const double leader_rate = std::max(demand.leader_headroom - surrendered_headroom +
+                                          (spares_leader ? 0 : rate_per_replica) + unmoved_rate,
+                                      0.0);
   const double follower_rate = follower_count * std::max(rate_per_replica, 0.0);
   const double total_rate = leader_rate + follower_rate + relay_rate;
   if (total_rate <= 0) return {};

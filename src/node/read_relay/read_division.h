@@ -19,6 +19,8 @@ struct ReadDemand {
   double min_rate_per_relay = 0;
   double peer_headroom = 0;          // How far a typical node is below the normal load.
   double max_rate_per_follower = 0;  // Replaces `rate_per_node` if no relay is needed then.
+  // Its queue must drain first, so it gets only the reads for which the other nodes have no room.
+  bool has_leader_backlog = false;
 };
 
 struct ReadDivision {

@@ -1,6 +1,7 @@
 #include "node/read_relay/read_relay.h"
 
 #include "base/coverage.h"
+#include "protocol/request_id.h"
 #include "shard/serving/request_check.h"
 
 namespace ridgeway {
@@ -20,13 +21,19 @@ bool ReadRelay::HandleFrame(ShardId shard, const ClientOrigin& origin, std::stri
   ByteReader reader(frame);
   Request request;
   Status status = DecodeShardRequest(reader, /*is_write=*/false, request);
-  if (!status.ok() || !request.allows_relay) return false;
+  if (!status.ok()) return false;
+  // An idle client may have missed the shard's plan, so it sends a hedge to any node.
+  if (!request.allows_relay) {
+    const ReadPlan* const plan = context_.cluster.GetHotShards().FindPlan(shard);
+    const bool has_relays = plan != nullptr && plan->targets.size() > plan->follower_count;
+    if (!has_relays || !IsRetryId(request.request_id)) return false;
+  }
   const TimePoint now = context_.loop.Now();
   RelayQueue& queue =
       GetQueue(shard, {request.operation != Operation::kLookup,
                        origin.GetForwardedVersion(context_.cluster.GetFeatureVersion())});
   const Duration delay = now - arrival + queue.GetBacklogDelay(now);
-  admission_.ObserveFrame(frame, now, delay);
+  if (!origin.bypasses_flood) admission_.ObserveFrame(frame, now, delay);
   const bool is_shed = queue.GetBacklogDelay(now) > GetMaxReadDelay(request);
   while (true) {
     if (status.ok()) status = CheckRequest(*origin.principal, request);

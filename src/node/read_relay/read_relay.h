@@ -18,7 +18,8 @@ class ReadRelay {
                  admission_, metrics,   hash_seed, max_bytes_per_queue},
         sweep_timer_(loop) {}
 
-  // Returns false, and does nothing, unless `frame` starts with a read that allows a relay.
+  // Returns false, and does nothing, unless `frame` starts with a read that allows a relay, or
+  // with the retry of a read of a hot shard.
   bool HandleFrame(ShardId shard, const ClientOrigin& origin, std::string_view frame,
                    TimePoint arrival);
 

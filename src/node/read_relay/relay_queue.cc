@@ -210,7 +210,8 @@ void RelayQueue::AnswerWaiter(const ReadBatch& batch, const ReadBatch::Waiter& w
     reply.routes = routes;
   }
   // The replica's interval describes the queue of its own clients.
-  context_.admission.SetSendInterval(kind_.is_scan ? Operation::kList : Operation::kLookup, reply);
+  context_.admission.SetSendInterval(kind_.is_scan ? Operation::kList : Operation::kLookup, reply,
+                                     /*limits_sender=*/!waiter.origin.bypasses_flood);
   context_.replies.Send(waiter.origin,
                         {.request_id = waiter.request_id,
                          .feed_position = waiter.feed_position,

@@ -55,8 +55,8 @@ int Main(int argument_count, char** arguments) {
   const BurstResult result = RunBurst(options);
   fmt::print("p50 / p99 / slowest, by the start of the request:\n");
   const Duration end = FromSeconds(options.burst_s + options.recovery_s);
-  for (Duration begin = -500ms; begin < end; begin += 500ms) {
-    PrintLatencies(result, begin, begin + 500ms);
+  for (Duration begin = -500ms; begin < end; begin += 250ms) {
+    PrintLatencies(result, begin, begin + 250ms);
   }
   PrintLatencies(result, 0s, end);
   fmt::print(

@@ -53,6 +53,22 @@ TEST(CollapseTest, HotShardIsFoundWhileAllLoadStarts) {
   EXPECT_LT(result.Summarize(BurstClass::kHotRead).max / 1ms, 1000);
 }
 
+// The first lookups of the idle clients alone would take the leader 200 ms.
+TEST(CollapseTest, IdleClientsThatTurnToOneShardWaitForNoQueue) {
+  const BurstResult result = RunBurst({.node_count = 8,
+                                       .client_count = 12'500,
+                                       .node_capacity = 60'000,
+                                       .round_trip_ms = 0.15,
+                                       .background_load = 0,
+                                       .hot_read_load = 5,
+                                       .burst_s = 0.4,
+                                       .recovery_s = 0,
+                                       .starts_idle = true});
+  EXPECT_LT(result.first_plan_delay.value_or(1s) / 1ms, 30);
+  EXPECT_LT(result.Summarize(BurstClass::kHotRead).max / 1ms, 100);
+  EXPECT_LT(result.Summarize(BurstClass::kHotRead, 250ms).p99 / 1ms, 5);
+}
+
 TEST(CollapseTest, QueueOfOneShardNearCapacityAddsFewAttempts) {
   const BurstResult result = RunBurst({.node_count = 16,
                                        .round_trip_ms = 0.2,

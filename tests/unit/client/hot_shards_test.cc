@@ -75,11 +75,11 @@ TEST_F(HotShardsTest, NodeSendsPlansOnlyUntilTheClientHasThem) {
   for (const ReadPlan& plan : node.plans()) EXPECT_TRUE(client_.IsHot(plan.shard, loop_.Now()));
 }
 
-TEST_F(HotShardsTest, OnlyAClientThatReadsAlmostOnlyHotShardsRelaysItsNextShard) {
+TEST_F(HotShardsTest, OnlyAClientThatReadsMostlyHotShardsRelaysItsNextShard) {
   ReceivePlans(EncodePlan(1, 1));
   for (int read = 1; read <= 100; ++read) {
     client_.ChooseReadTarget(1, loop_);
-    if (read % 10 == 0) {
+    if (read % 2 == 0) {
       EXPECT_FALSE(client_.ChooseReadTarget(2, loop_));
     }
   }
@@ -89,21 +89,10 @@ TEST_F(HotShardsTest, OnlyAClientThatReadsAlmostOnlyHotShardsRelaysItsNextShard)
   }
 }
 
-TEST_F(HotShardsTest, WrongPredictionIsNotRepeatedUntilOneIsConfirmed) {
+TEST_F(HotShardsTest, OccasionalReadsOfAColdShardDoNotEndThePrediction) {
   ReceivePlans(EncodePlan(1, 1));
-  const auto count_relayed_reads = [this](ShardId cold_shard) {
-    int relayed_count = 0;
-    for (int read = 1; read <= 2000; ++read) {
-      client_.ChooseReadTarget(1, loop_);
-      if (read % 20 == 0 && client_.ChooseReadTarget(cold_shard, loop_)) ++relayed_count;
-    }
-    return relayed_count;
-  };
-  EXPECT_EQ(count_relayed_reads(2), 8);
-  EXPECT_EQ(count_relayed_reads(3), 0);
-  ReceivePlans(EncodePlan(2, 1));
-  client_.ChooseReadTarget(2, loop_);
-  EXPECT_EQ(count_relayed_reads(3), 8);
+  for (int read = 1; read <= 2000; ++read) client_.ChooseReadTarget(read % 20 == 0 ? 2 : 1, loop_);
+  for (int read = 0; read < 6; ++read) EXPECT_TRUE(client_.ChooseReadTarget(3, loop_));
 }
 
 TEST(PlanBudgetTest, SmallPlansGoInEveryReplyAndLargeOnesInProportion) {

@@ -47,6 +47,21 @@ TEST_F(ArrivalRateTest, GrowingQueueShowsTheOfferedRate) {
   EXPECT_NEAR(RunIntervals(30, 100, 5ms), 20'000, 1000);
 }
 
+TEST_F(ArrivalRateTest, BacklogShowsAFloodAfterOneInterval) {
+  EXPECT_EQ(rate_.GetBacklogRate(), 0);
+  RunIntervals(1, 2000, 8ms);
+  EXPECT_NEAR(rate_.GetBacklogRate(), 1'000'000, 1000);
+  RunIntervals(1, 100, -8ms);
+  EXPECT_FALSE(rate_.HasBacklog());
+}
+
+TEST_F(ArrivalRateTest, BacklogOfAStalledNetworkIsNoFlood) {
+  RunIntervals(15, 0);
+  RunIntervals(3, 200, 10ms);
+  EXPECT_TRUE(rate_.HasBacklog());
+  EXPECT_EQ(rate_.GetBacklogRate(), 0);
+}
+
 TEST_F(ArrivalRateTest, DrainingQueueIsNoRise) {
   RunIntervals(20, 50, 5ms);
   EXPECT_LT(RunIntervals(5, 300, -20ms), 11'000);

@@ -26,6 +26,14 @@ TEST(ReadDivisionTest, FollowersTakeMoreIfThatAvoidsRelays) {
   EXPECT_GT(DivideReads(demand).relay_count, 0U);
 }
 
+TEST(ReadDivisionTest, LeaderWithABacklogGetsOnlyWhatTheOthersCannotTake) {
+  ReadDemand demand{100'000, 20'000, 4000, 2, 5};
+  demand.has_leader_backlog = true;
+  EXPECT_EQ(DivideReads(demand).leader_fraction, 0);
+  demand.spare_rate_per_node = 8000;
+  EXPECT_DOUBLE_EQ(DivideReads(demand).leader_fraction, 0.5);
+}
+
 TEST(ReadDivisionTest, RelayCountFollowsTheRate) {
   for (const double read_rate : {60e3, 120e3, 300e3}) {
     const ReadDivision division = DivideRate(read_rate, 100);
