@@ -146,6 +146,7 @@ class FileSystem {
   void AddHandle(Node& node, Access access);
   void RemoveHandle(Node& node, Access access);
   void MarkDirty(Node& node, bool is_append);
+  Async<Status> RetainObjects(NodePointer node);  // Requires the lock.
   Async<Status> CheckWritable(NodePointer node);
   Async<Status> ReadDraft(const OpenFile& file, uint64_t offset, size_t byte_count,
                           const std::function<void(std::string_view)>& deliver);

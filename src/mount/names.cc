@@ -40,6 +40,7 @@ Async<Status> FileSystem::Remove(NodeId parent_id, std::string name, EntryType t
   const NodePointer node = nodes_.FindChild(*parent, name);
   NodeLock lock(loop_, node);
   co_await lock;
+  RIDGEWAY_CO_RETURN_IF_ERROR(co_await RetainObjects(node));
   Status status;
   bool is_same_entry = true;
   if (type == EntryType::kDirectory) {
@@ -77,6 +78,7 @@ Async<Status> FileSystem::Rename(NodeId parent_id, std::string name, NodeId new_
 
   // Otherwise the rename of an open file would replace the destination with an empty one.
   if (source && source->file) RIDGEWAY_CO_RETURN_IF_ERROR(co_await Publish(source));
+  RIDGEWAY_CO_RETURN_IF_ERROR(co_await RetainObjects(destination));
   const RenameOptions options{.replace = replace};
   const Result<std::optional<Entry>> replaced =
       co_await calls_.Rename(Target(parent, name), Target(new_parent, new_name), source, options);

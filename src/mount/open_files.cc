@@ -131,6 +131,15 @@ void FileSystem::MarkDirty(Node& node, bool is_append) {
   file.mtime_ns = loop_.GetWallTimeNs();
 }
 
+// Keeps an open file readable if the collector frees its objects soon after its removal.
+Async<Status> FileSystem::RetainObjects(NodePointer node) {
+  if (!node || !node->file || !node->file->draft.UsesBase()) co_return Status();
+  co_return co_await RunOnWorker([&] {
+    node->file->draft.base().OpenObjects();
+    return Status();
+  });
+}
+
 // Finds a seal or a missing grant now, since many programs ignore the result of close.
 Async<Status> FileSystem::CheckWritable(NodePointer node) {
   if (options_.file_ttl > 0s) {

@@ -46,7 +46,7 @@ def delete_objects(tmp_path, locations):
 @pytest.mark.parametrize("template", ["objects", "{server:02}/x{group:x}/{object:016x}.bin"])
 def test_mount_and_fsspec_read_each_others_files(cluster, create_mount, directory, tmp_path,
                                                  template):
-    mount = create_mount(store=tmp_path / template)
+    mount = create_mount(store=f"file://{tmp_path}/{template}")
     file_system = fsspec.filesystem("ridgeway", config=cluster.config_path,
                                     object_store=tmp_path / template)
     expected = os.urandom(3_000_000)
@@ -303,6 +303,17 @@ def test_unlinked_file_stays_usable_and_is_never_stored(mount, tmp_path):
         assert (os.pread(file.fileno(), 9, 0), result.st_nlink, result.st_mode & 0o777) == (
             b"data", 0, 0o600)
     wait_until(lambda: not list_objects(tmp_path), "the removal of the staged object")
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_open_file_outlives_its_removal_and_the_collector(mount, client, directory, tmp_path,
+                                                          is_replaced):
+    client.create(f"{directory}/file", size=3, locations=store_objects(tmp_path, b"old"))
+    (mount / "other").touch()
+    with open(mount / "file", "rb") as file:
+        os.rename(mount / "other", mount / "file") if is_replaced else os.unlink(mount / "file")
+        shutil.rmtree(tmp_path / "objects")
+        assert file.read() == b"old"
 
 
 def test_rename_publishes_an_open_file_and_its_writer_follows(mount, other_mount):

@@ -1,3 +1,4 @@
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/sinks/syslog_sink.h>
@@ -41,6 +42,7 @@ Result<std::optional<std::string>> ResolveObjectStore(std::optional<std::string>
   const char* const variable = getenv("RIDGEWAY_OBJECT_STORE");
   if (!store && variable != nullptr && *variable != '\0') store = variable;
   if (!store) return store;
+  store = std::string(absl::StripPrefix(*store, "file://"));
   if (store->empty() || store->find("://") != std::string::npos) {
     return MakeArgumentError("the object store {} is not a local directory or path template",
                              QuoteText(*store));

@@ -35,6 +35,10 @@ uint64_t Contents::SkipHole(uint64_t offset) {
   return part.ok() ? part->offset + part->opened.object->SkipHole(offset - part->offset) : offset;
 }
 
+void Contents::OpenObjects() {
+  for (size_t index = 0; index < locations_.size(); ++index) std::ignore = GetObject(index);
+}
+
 std::vector<uint64_t> Contents::GetPartSizes() {
   if (layout_ ? !HasLayout(LayoutKind::kConcatenation) : !is_concatenation_) return {};
   std::vector<uint64_t> sizes;

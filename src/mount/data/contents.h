@@ -26,6 +26,9 @@ class Contents final : public ByteSource {
   Status Read(uint64_t offset, std::span<char> buffer) override;
   uint64_t SkipHole(uint64_t offset) override;
 
+  // Opens all objects that exist, so that they can be read after their deletion.
+  void OpenObjects();
+
   // Returns the size of each object if the contents are exactly their concatenation, so that a
   // further location would append its bytes. Otherwise the result is empty.
   std::vector<uint64_t> GetPartSizes();

@@ -26,6 +26,7 @@ class Draft final : public ByteSource {
   explicit Draft(std::shared_ptr<Contents> base);
 
   uint64_t size() const { return size_; }
+  Contents& base() const { return *base_; }
   bool UsesBase() const { return kept_bytes_ > 0; }
   bool HasSameObjects(const Draft& other) const {
     return base_ == other.base_ && staged_ == other.staged_;
