@@ -6,9 +6,16 @@
 #include "cli/json_string.h"
 #include "cli/output.h"
 #include "recovery/reformation.h"
+#include "runtime/cluster_time.h"
 
 namespace ridgeway {
 namespace {
+
+// The recorded time is on the issue clock, whose lead over the wall time may have changed since the
+// write. Returns 0 if the time is unknown.
+int64_t GetLossStartTimeUs(const recovery::ReconciliationReport::Shard& shard) {
+  return std::max<int64_t>(shard.last_write_time_us - kMaxClockSkew / 1us, 0);
+}
 
 using recovery::Finding;
 
@@ -117,7 +124,7 @@ std::string FormatJson(const RecoveryResult& result) {
     std::ranges::transform(shard.prefixes, std::back_inserter(directories), FormatJsonString);
     shards.push_back(fmt::format(
         R"({{"id": {}, "last_write_time_us": {}, "directories": [{}], "has_trash": {}}})", id,
-        shard.last_write_time_us, fmt::join(directories, ", "), shard.has_trash));
+        GetLossStartTimeUs(shard), fmt::join(directories, ", "), shard.has_trash));
   }
   std::vector<std::string> findings;
   for (const PrintedFinding& finding : ListFindings(result)) {
@@ -142,7 +149,7 @@ std::string FormatShard(ShardId id, const recovery::ReconciliationReport::Shard&
       "shard {} is recovered; its writes {} may be lost, in these directories and below:\n", id,
       shard.last_write_time_us == 0
           ? "of any time"
-          : "after " + FormatUtcTime(shard.last_write_time_us / 1'000'000));
+          : "after " + FormatUtcTime(GetLossStartTimeUs(shard) / 1'000'000));
   if (shard.has_trash) text += "  the trash\n";
   for (const std::string& prefix : shard.prefixes) {
     text += fmt::format("  {}\n", QuoteIfNeeded(prefix));

@@ -26,9 +26,8 @@ class QuotaLimitChecker final : public Feature {
     const std::string& target = call.destination.empty() ? call.path : call.destination;
     if (call.status.code() == ErrorCode::kQuotaExceeded) return CheckRefusal(call, target);
     if (call.operation == "create" && call.status.code() == ErrorCode::kUnavailable &&
-        (Now() < call.start_time + 100ms ||
-         call.status.message().find("quota's shard") != std::string::npos) &&
-        call.status.message().find("remembers") == std::string::npos && !IsLocked(target)) {
+        (Now() < call.start_time + 100ms || WaitedForQuota(call)) &&
+        call.status.message().find("remembers") == std::string::npos) {
       return CheckRefusal(call, target);
     }
     const bool is_move = call.operation == "rename" || call.operation == "restore_trash";
@@ -41,10 +40,17 @@ class QuotaLimitChecker final : public Feature {
     }
   }
 
-  // A create that waits for an undecided transaction fails with the same message.
-  bool IsLocked(std::string_view path) const {
-    return std::ranges::any_of(world_.observer().shards(),
-                               [&](const auto& item) { return item.second.HasLockOn(path); });
+  // The error has the same message after a wait for a lock.
+  bool WaitedForQuota(const CallRecord& call) const {
+    const auto is_unconfirmed = [&](const pb::Partition& partition) {
+      return HasPathPrefix(call.path, partition.route().prefix()) &&
+             std::ranges::any_of(partition.quota().restrictions(),
+                                 &pb::QuotaRestriction::is_unconfirmed);
+    };
+    return call.status.message().find("quota's shard") != std::string::npos &&
+           std::ranges::any_of(world_.observer().shards(), [&](const auto& item) {
+             return std::ranges::any_of(item.second.partitions, is_unconfirmed);
+           });
   }
 
   bool HasAlwaysHeld(const std::string& path, TimePoint start,
