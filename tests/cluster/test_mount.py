@@ -413,6 +413,14 @@ def test_listing_of_a_removed_directory_is_not_empty(create_mount, client, direc
     wait_until(lambda: not os.path.exists(mount / "old"), "the invalidation")
 
 
+def test_file_ttl_takes_attributes_from_a_listing(cluster, create_mount, client, directory):
+    client.create_many([f"{directory}/{index}" for index in range(3000)])
+    mount = create_mount("--file-ttl", 600, "--timeout", 5)
+    names = os.listdir(mount)
+    with pause_nodes(cluster):
+        assert [os.stat(mount / name).st_size for name in names] == [0] * 3000
+
+
 def test_file_ttl_caches_files_but_no_writer_starts_from_the_cache(create_mount, other_mount):
     mount = create_mount("--file-ttl", 600)
     (mount / "file").write_bytes(b"old")

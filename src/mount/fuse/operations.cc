@@ -86,9 +86,9 @@ void Initialize(void* user_data, fuse_conn_info* connection) {
   // The kernel clears set-user-ID bits. Another version of a file is another inode.
   connection->want &= ~(FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_AUTO_INVAL_DATA);
   connection->want |= connection->capable & (FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_CACHE_SYMLINKS);
-  if (!context.caches_files) {
-    connection->want &= ~(FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO);
-  }
+  // The kernel's heuristic would omit the attributes for find, du and rsync, which list first.
+  connection->want &= ~FUSE_CAP_READDIRPLUS_AUTO;
+  if (!context.caches_files) connection->want &= ~FUSE_CAP_READDIRPLUS;
   connection->max_background = kMaxBackgroundRequestCount;
   connection->congestion_threshold = kMaxBackgroundRequestCount;
   context.init_reply_flags = FUSE_PARALLEL_DIROPS;
