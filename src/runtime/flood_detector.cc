@@ -7,6 +7,9 @@ namespace {
 
 // A burst, or the backlog of a short stall, drains within this time.
 constexpr Duration kWindowLength = 20ms;
+// A credential that is alone in its queue delays no other yet, and a change of the steering program
+// interrupts every core. So it counts as a flood only after half a second.
+constexpr size_t kSoleCredentialWindowCount = 25;
 constexpr Duration kFloodLifetime = 2s;
 constexpr size_t kMaxFloodCount = 8;
 // A flood has at least the inverse of this as its share of a backlog.
@@ -26,6 +29,7 @@ bool FloodDetector::ObserveBatch(TimePoint now, Lane lane, const DatagramSource:
     if (now < window.start_time + kWindowLength) return has_changed;
     has_changed |= EvaluateWindow(now, lane, window);
   }
+  window.earlier_window_count = has_backlog ? window.earlier_window_count + 1 : 0;
   if (std::exchange(window.request_count, 0) > 0) window.request_counts.clear();
   return has_changed;
 }
@@ -42,10 +46,12 @@ bool FloodDetector::EvaluateWindow(TimePoint now, Lane lane, const Window& windo
       largest = std::max(largest, {request_count, key});
     }
   }
-  // During a flood, other credentials remain in the main queue only from before its detection. A
-  // credential that is alone in its queue delays no other.
-  if (largest.first == 0 || (lane == Lane::kMain && HasFlood()) ||
-      window.request_counts.size() == 1 || floods_.size() == kMaxFloodCount) {
+  const bool may_delay_others =
+      window.request_counts.size() > 1 ||
+      (lane == Lane::kMain && window.earlier_window_count >= kSoleCredentialWindowCount);
+  // During a flood, other credentials remain in the main queue only from before its detection.
+  if (largest.first == 0 || !may_delay_others || (lane == Lane::kMain && HasFlood()) ||
+      floods_.size() == kMaxFloodCount) {
     return false;
   }
   floods_.push_back({largest.second, now + kFloodLifetime});

@@ -33,6 +33,7 @@ class FloodDetector {
   struct Window {
     TimePoint start_time;
     size_t request_count = 0;
+    size_t earlier_window_count = 0;  // Of the same backlog.
     absl::flat_hash_map<CredentialKey, size_t> request_counts;
   };
 

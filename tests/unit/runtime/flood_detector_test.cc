@@ -35,16 +35,25 @@ TEST_F(FloodDetectorTest, FindsOnlyTheLargestCredentialOfABacklog) {
   EXPECT_THAT(detector.ListFloodingKeys(), ElementsAre(2));
 }
 
-TEST_F(FloodDetectorTest, IgnoresBurstsASoleCredentialAndManySmallOnes) {
+TEST_F(FloodDetectorTest, IgnoresBurstsAndManySmallCredentials) {
   for (int burst = 0; burst < 10; ++burst) {
     ObserveBatches(Lane::kMain, {1, 2, 2}, 15ms);
     ObserveBatches(Lane::kMain, {1, 2, 2}, 1ms, /*batch_size=*/10);
   }
   EXPECT_FALSE(detector.HasFlood());
   ObserveBatches(Lane::kMain, {1, 2, 3, 4, 5, 6}, 1s);
-  ObserveBatches(Lane::kMain, {1}, 1ms, /*batch_size=*/0);
-  ObserveBatches(Lane::kMain, {1}, 1s);
   EXPECT_FALSE(detector.HasFlood());
+}
+
+// The first request of another credential then finds the bypass.
+TEST_F(FloodDetectorTest, FindsASoleCredentialOnlyInALongBacklog) {
+  for (int burst = 0; burst < 10; ++burst) {
+    ObserveBatches(Lane::kMain, {1}, 400ms);
+    ObserveBatches(Lane::kMain, {1}, 1ms, /*batch_size=*/0);
+  }
+  EXPECT_FALSE(detector.HasFlood());
+  ObserveBatches(Lane::kMain, {1}, 600ms);
+  EXPECT_THAT(detector.ListFloodingKeys(), ElementsAre(1));
 }
 
 TEST_F(FloodDetectorTest, SecondFloodLeavesTheBypassAndReturnsAfterItsEnd) {
