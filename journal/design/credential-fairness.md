@@ -4,7 +4,7 @@
 
 **Choice.** `FloodDetector` counts the credentials of consecutive full batches. If a backlog lasts 20 ms and has several, the largest one with a quarter of it is a flood. The steering
 program then keeps that credential in its socket, and sends all others to a free one, whose job has an equal share. Their frames are left out of the standing delay, and their replies state no send interval.
-A second flood shows as a backlog of the bypass, and moves back. A flood is forgotten 2 s after its last backlog. Nothing is counted without a backlog, and nothing changes with a single credential.
+A second flood shows as a backlog of the bypass, and moves back. A flood is forgotten 2 s after its last backlog. Nothing is counted without a backlog.
 
 | Option | Why not |
 | --- | --- |
@@ -25,10 +25,17 @@ A victim sends 2,000 requests a second beside a flood of 4,000 clients, on one n
 | 1,000,000 paths/s in batches of 64, normal priority | Not run | 0.52 / 3.3, and 0.14 / 2.5 without the flood |
 | 150,000 creates/s, into the victim's directories | 407 / 5,436 | 16 / 491 |
 
-In the simulator, with three replicas and no relays, the victim's p99 rises from 1.3 to 1.9 ms, beside a flood whose own is 239 ms (`CredentialFairnessTest`).
+Two later changes, each by itself. The real runs are single ones, with real-time priority:
+
+| Change | Real node: victim's p99 in ms | Simulator, three replicas and no relays: p99 beside the flood over the quiet p99, ten seeds |
+| --- | --- | --- |
+| A lone credential is a flood after 500 ms. Before, a victim's first requests waited in the backlog, and got a send interval | Lookups 14 to 2.1; writes 281–522 to 53 | 0.9 to 2.1 |
+| Bypassing lookups have their own `ReadService`, where they had waited for the flood's part of each round | Lookups 0.80, against 0.42 without the flood | 0.95 to 1.14 |
+
+We also gave bypassing writes half of the log's admissions, and removed that again: their p99 was 281 and 522 ms with it, and 329 without. The trace showed 3 ms in that queue.
 
 ## What stays open
 
-- The log's admission queues are by directory, so a flood of writes into many directories still delays another team's writes there.
-- Once relays spread a flood, the other team's lookups take the relays too. The simulated p99 was then 5.1 ms for both teams.
+- Beside a flood of creates, another team's write p99 is still 53 ms, against 6. Its median of 18 ms is about the latency of the full log.
+- Once relays spread a flood, the other team's lookups take the relays too. The simulated p99 was then 2.3 ms for both teams, against 1.3.
 - A flood from many credentials, none with a quarter of it, is not detected. Requests over TCP have no bypass.

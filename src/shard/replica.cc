@@ -83,6 +83,7 @@ struct Replica::Components {
         read_barrier(group),
         resolver(context, [this](pb::Resolve resolve) { ProposeResolve(std::move(resolve)); }),
         lookups(context, responder, resolver, WorkClass::kLookup),
+        bypassing_lookups(context, responder, resolver, WorkClass::kLookup),
         scans(context, responder, resolver, WorkClass::kScan),
         overdue_reads(context, responder, resolver, WorkClass::kOverdue),
         watermark_clock(context),
@@ -213,9 +214,11 @@ struct Replica::Components {
   StatusResolver resolver;
   // Two queues, so that a lookup waits for one page of a parallel scan and not for all of them.
   ReadService lookups;
+  ReadService bypassing_lookups;  // See ClientOrigin::bypasses_flood.
   ReadService scans;
   ReadService overdue_reads;
-  const std::array<ReadService*, 3> read_services{&lookups, &scans, &overdue_reads};
+  const std::array<ReadService*, 4> read_services{&lookups, &bypassing_lookups, &scans,
+                                                  &overdue_reads};
   WatermarkClock watermark_clock;
   LoadTracker load;
   SlowdownDetector slowdowns{context.metrics};
@@ -243,7 +246,8 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
 
   const auto operation = static_cast<Operation>(frame[0]);
   const bool is_scan = operation == Operation::kList || operation == Operation::kWalk;
-  ReadService& reads = is_scan ? components.scans : components.lookups;
+  ReadService& lookups = origin.bypasses_flood ? components.bypassing_lookups : components.lookups;
+  ReadService& reads = is_scan ? components.scans : lookups;
   const TimePoint now = components.context.loop.Now();
   const Duration delay = now - arrival + (IsWrite(operation) ? 0ns : reads.GetBacklogDelay(now));
   const bool is_overdue = (ByteReader(frame.substr(1)).ReadVarint() & kRequestIdOverdueFlag) != 0;
