@@ -49,6 +49,10 @@ void ArrivalRate::Update(TimePoint now, Duration elapsed) {
   rate_ = frames_per_second_ / arrival_time_per_second_;
 }
 
+Duration ArrivalRate::GetBacklogAge(TimePoint now) const {
+  return backlog_ && backlog_->count >= kMinBacklogCount ? now - backlog_->start_time : 0ns;
+}
+
 double ArrivalRate::GetBacklogRate() const {
   if (!backlog_ || backlog_->count < kMinBacklogCount + long_term_rate_ * ToSeconds(kMaxStall / 4))
     return 0;

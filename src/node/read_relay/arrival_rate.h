@@ -45,6 +45,8 @@ class ArrivalRate {
   // size after one interval. Returns 0 without a queue, or if chance or a stall of the network
   // could explain it.
   double GetBacklogRate() const;
+  // How long that queue has lasted. Returns 0 without one, or if it has had only a few frames.
+  Duration GetBacklogAge(TimePoint now) const;
 
  private:
   // The frames that were served since the queue began.

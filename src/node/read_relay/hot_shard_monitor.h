@@ -44,6 +44,7 @@ class HotShardMonitor {
     double peak_rate = 0;            // Since `reviewed_at`.
     bool has_needed_relays = false;  // A review has found a long queue despite the plan.
     bool spares_leader = false;      // See ReadDemand::has_leader_backlog.
+    bool had_queue = false;          // That has started the plan.
     TimePoint published_at;
     TimePoint reviewed_at;
     std::vector<NodeId> targets;
@@ -78,9 +79,9 @@ class HotShardMonitor {
   double GetHotRate() const;
   ReadDemand CreateDemand(double read_rate) const;
 
-  void DetectFloodedShard(TimePoint now);
+  void DetectQueuedShard(TimePoint now);
   void DetectHotShard(TimePoint now);
-  void StartPlan(ShardId shard, ShardLoad& load, double rise, TimePoint now);
+  HotState& StartPlan(ShardId shard, ShardLoad& load, double rise, TimePoint now);
   void ReviewPlan(ShardId shard, ShardLoad& load, HotState& hot, TimePoint now);
   static bool ExcludeSilentTargets(const ShardLoad& load, HotState& hot, TimePoint now);
   void PublishPlan(ShardId shard, HotState& hot, double read_rate, TimePoint now);
@@ -98,7 +99,7 @@ class HotShardMonitor {
   double cold_rate_ = 0;    // Writes, and the reads of the led shards that are not hot.
   double normal_rate_ = 0;  // See GetNormalRate.
   size_t hot_count_ = 0;
-  std::optional<TimePoint> flooded_since_;
+  std::optional<TimePoint> queue_queried_at_;  // While a shard that is not hot has a queue.
   std::optional<TimePoint> overloaded_since_;
   Duration excess_delay_{};  // Since then, of a queue that is served at the hot rate.
 

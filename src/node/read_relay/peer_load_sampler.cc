@@ -106,12 +106,18 @@ absl::btree_set<NodeId> PeerLoadSampler::FindLoadedNodes(double frame_rate) {
   return nodes;
 }
 
-bool PeerLoadSampler::IsRiseLocal(TimePoint since, bool requires_empty_queues) const {
+bool PeerLoadSampler::IsRiseLocal(TimePoint since) const {
   const size_t vote_count = std::ranges::count_if(samples_, [&](const PeerSample& sample) {
-    return sample.queried_at >= since && !sample.shares_rise &&
-           !(requires_empty_queues && sample.has_queue);
+    return sample.queried_at >= since && !sample.shares_rise;
   });
   return vote_count > 0 && 2 * vote_count >= std::min(peer_count_, kSampleCount);
+}
+
+bool PeerLoadSampler::IsQueueLocal(TimePoint since) const {
+  const size_t vote_count = std::ranges::count_if(samples_, [&](const PeerSample& sample) {
+    return sample.queried_at >= since && !sample.has_queue;
+  });
+  return vote_count > 0 && 3 * vote_count >= 2 * std::min(peer_count_, kSampleCount);
 }
 
 NodeLoadSample PeerLoadSampler::GetTypicalLoad() const {

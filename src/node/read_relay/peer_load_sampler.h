@@ -54,8 +54,11 @@ class PeerLoadSampler {
   NodeLoadSample GetTypicalLoad() const;
 
   // Returns true if half of the sampled peers were queried since `since`, and did not share the
-  // rise of this node's load. A peer's averages lag its queue by some milliseconds.
-  bool IsRiseLocal(TimePoint since, bool requires_empty_queues) const;
+  // rise of this node's load.
+  bool IsRiseLocal(TimePoint since) const;
+
+  // Returns true if two thirds of them were queried since `since`, and had no queue.
+  bool IsQueueLocal(TimePoint since) const;
 
   const NodeLoadSample& local_load() const { return local_load_; }
   Duration round_trip() const { return round_trip_; }

@@ -79,6 +79,20 @@ TEST(CollapseTest, QueueOfOneShardNearCapacityAddsFewAttempts) {
   EXPECT_LT(result.attempt_count, result.samples.size() * 105 / 100);
 }
 
+// The leader is saturated at only 1.4 times the load of its peers.
+TEST(CollapseTest, QueueOfOneShardNearCapacityIsSpreadAtOnce) {
+  const BurstResult result = RunBurst({.node_count = 8,
+                                       .client_count = 8000,
+                                       .node_capacity = 35'000,
+                                       .round_trip_ms = 0.15,
+                                       .background_load = 0.58,
+                                       .hot_read_load = 0.5,
+                                       .burst_s = 0.5,
+                                       .recovery_s = 0});
+  EXPECT_LT(result.first_plan_delay.value_or(1s) / 1ms, 100);
+  EXPECT_LT(result.Summarize(BurstClass::kHotRead).p99 / 1ms, 20);
+}
+
 TEST(CollapseTest, GeneralSurgeNearCapacityStartsNoRelays) {
   const BurstResult result = RunBurst({.node_count = 16,
                                        .client_count = 4500,
