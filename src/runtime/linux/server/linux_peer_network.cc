@@ -21,6 +21,8 @@ constexpr Duration kWarningInterval = 60s;
 // TCP retransmits after about 200 and 600 ms, and then ever more rarely. Dialing is faster.
 constexpr Duration kUrgentUnacknowledgedTimeout = 700ms;
 constexpr Duration kBulkUnacknowledgedTimeout = 2s;
+// The peer's timeout shows as a reset. See Link::loss_expiry.
+constexpr Duration kLossyLinkPeriod = 30s;
 
 // Two connections that are established within this time come from dials that crossed.
 constexpr Duration kCrossingWindow = 500ms;
@@ -52,8 +54,15 @@ void LinuxPeerNetwork::Send(const Address& peer, PeerPriority priority, std::str
   }
   if (peer == local_address_) return SendLocally(header, body);
   if (priority == PeerPriority::kDatagramOnly) {
-    Connection* const connection = links_[{peer, PeerPriority::kUrgent}].connection;
-    if (connection != nullptr) connection->datagrams->SendMessageUnconditionally(header, body);
+    Link& link = links_[{peer, PeerPriority::kUrgent}];
+    if (link.connection != nullptr) {
+      link.connection->datagrams->SendMessageUnconditionally(header, body);
+    }
+    // The peer may not have the keys of a new connection yet.
+    const bool is_new = link.connection == nullptr || !link.connection->datagrams->IsConfirmed();
+    if (is_new && link.former_datagrams != nullptr && loop_.Now() < link.loss_expiry) {
+      link.former_datagrams->SendMessageUnconditionally(header, body);
+    }
     return;
   }
   if (priority == PeerPriority::kDatagram) {
@@ -158,7 +167,8 @@ LinuxPeerNetwork::Connection* LinuxPeerNetwork::AddConnection(std::unique_ptr<Tl
 void LinuxPeerNetwork::BindConnection(Connection& connection, const LinkKey& key) {
   connection.key = key;
   if (key.second == PeerPriority::kUrgent) {
-    connection.datagrams.emplace(datagrams_, *connection.tls, connection.was_dialed, key.first);
+    connection.datagrams = std::make_unique<PeerDatagrams::Session>(
+        datagrams_, *connection.tls, connection.was_dialed, key.first);
   }
   connection.tls->SetUnacknowledgedTimeout(key.second == PeerPriority::kUrgent
                                                ? kUrgentUnacknowledgedTimeout
@@ -200,8 +210,21 @@ void LinuxPeerNetwork::Connection::OnClosed(TlsConnection& /*connection*/,
     owner.OnRejected(*key, error);
     if (error.message == kRevokedCredentialsMessage) owner.on_revoked_();
   }
+  if (datagrams != nullptr) owner.RetainDatagramSession(*this, error);
   owner.RemoveConnection(*this);
   if (lost_peer && owner.handler_ != nullptr) owner.handler_->OnPeerDisconnected(*lost_peer);
+}
+
+// A session that the peer has used is not replaced by one that it may never have had.
+void LinuxPeerNetwork::RetainDatagramSession(Connection& connection, const ConnectionError& error) {
+  Link& link = links_[*connection.key];
+  if (error.kind == ConnectionError::Kind::kOther)
+    link.loss_expiry = loop_.Now() + kLossyLinkPeriod;
+  if (error.kind == ConnectionError::Kind::kAuthentication || loop_.Now() >= link.loss_expiry) {
+    link.former_datagrams.reset();
+  } else if (connection.datagrams->IsConfirmed()) {
+    link.former_datagrams = std::move(connection.datagrams);
+  }
 }
 
 void LinuxPeerNetwork::RemoveConnection(const Connection& connection) {
@@ -223,13 +246,18 @@ void LinuxPeerNetwork::CloseConnections(absl::FunctionRef<bool(TlsConnection&)> 
 
 void LinuxPeerNetwork::CloseIdleConnections() {
   CloseConnections([](TlsConnection& tls) { return !tls.TakeActivityFlag(); });
+  for (auto& [key, link] : links_) {
+    if (loop_.Now() >= link.loss_expiry) link.former_datagrams.reset();
+  }
   absl::erase_if(links_, [this](const auto& entry) {
     const Link& link = entry.second;
-    return link.connection == nullptr && !link.is_dialing && link.next_dial_time < loop_.Now();
+    return link.connection == nullptr && link.former_datagrams == nullptr && !link.is_dialing &&
+           link.next_dial_time < loop_.Now();
   });
 }
 
 void LinuxPeerNetwork::CloseRevokedConnections() {
+  for (auto& [key, link] : links_) link.former_datagrams.reset();
   CloseConnections([this](TlsConnection& tls) {
     return access_control_.IsRevoked(tls.GetRemoteParty().identity.serial);
   });

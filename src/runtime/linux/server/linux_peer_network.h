@@ -52,7 +52,7 @@ class LinuxPeerNetwork final : public PeerNetwork {
     LinuxPeerNetwork& network;
     std::unique_ptr<TlsConnection> tls;
     std::optional<LinkKey> key;  // Absent until the first message of an accepted connection.
-    std::optional<PeerDatagrams::Session> datagrams;
+    std::unique_ptr<PeerDatagrams::Session> datagrams;
     bool was_dialed = false;
     TimePoint established_at;
   };
@@ -65,6 +65,10 @@ class LinuxPeerNetwork final : public PeerNetwork {
     bool is_dialing = false;
     TimePoint next_dial_time;
     TimePoint next_warning_time;
+    // On a link that loses packets, connections time out faster than they are established. So after
+    // a timeout, and until this time, the datagram session of a closed connection stays.
+    TimePoint loss_expiry;
+    std::unique_ptr<PeerDatagrams::Session> former_datagrams;
   };
 
   bool SendDatagram(const Address& peer, std::string_view header, std::string_view body);
@@ -79,6 +83,7 @@ class LinuxPeerNetwork final : public PeerNetwork {
   void BindConnection(Connection& connection, const LinkKey& key);
   bool IsPreferred(const Connection& candidate, const Connection& current,
                    const Address& peer) const;
+  void RetainDatagramSession(Connection& connection, const ConnectionError& error);
   void RemoveConnection(const Connection& connection);
   void CloseConnections(absl::FunctionRef<bool(TlsConnection&)> should_close);
 
