@@ -6,7 +6,9 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "controller/forked_group.h"
 #include "raft/core/membership.h"
+#include "raft/history.h"
 #include "shard/state/command_entry.h"
 #include "shard/state/shard_state.h"
 
@@ -38,6 +40,16 @@ std::string EncodeFirstCommand(const pb::SkippedIds& recovery) {
   command.mutable_begin_recovery()->set_controller_recovery_time_s(recovery.time_s());
   command.mutable_begin_recovery()->set_is_new_shard(true);
   return EncodeCommandEntry(command);
+}
+
+bool MayBeForkOf(const ClusterMap& map, GroupId id, const raft::Group& leader) {
+  pb::GroupReport report;
+  report.set_group(id);
+  report.set_history(raft::EncodeHistory(leader.GetHistory()));
+  report.mutable_observation()->set_term(leader.GetTerm());
+  const std::vector<NodeId>& voters = leader.GetMembership().voters;
+  report.mutable_observation()->mutable_voters()->Assign(voters.begin(), voters.end());
+  return MayLeadFork(map, report, /*other_report=*/nullptr);
 }
 
 }  // namespace
@@ -258,7 +270,10 @@ Duration LocalReplicas::ReconcileMembership(raft::Group& group, const pb::GroupR
       const pb::NodeRecord* node = dependencies_.map.FindNode(member);
       if (node != nullptr) domains[member] = node->failure_domain();
     }
-    if (group.IsLeader()) group.StepTowardVoters(target, domains);
+    // A fork that followed the intact history's targets would spread to the intact nodes.
+    if (group.IsLeader() && !MayBeForkOf(dependencies_.map, record.id(), group)) {
+      group.StepTowardVoters(target, domains);
+    }
     return kMembershipPollInterval;
   }
   if (absl::c_linear_search(GetReplicaNodes(record), local_node_)) return Duration::max();
