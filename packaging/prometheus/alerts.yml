@@ -57,6 +57,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} holds frequent elections. Check its network and disks."
+      - alert: RidgewayNodeUnhealthy
+        expr: max by (address, fault) (ridgeway_unhealthy_node) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The node at {{ $labels.address }} is unhealthy ({{ $labels.fault }}). Repair its host, or drain it."
       - alert: RidgewayClockSkew
         expr: abs(ridgeway_clock_skew_seconds) > 2
         for: 5m

@@ -185,6 +185,7 @@ void ControllerLeader::InitializeMap() {
 void ControllerLeader::RunPeriodicWork() {
   for (const NodeId node : tracker_.DetectUnresponsiveNodes()) context_.probe_node(node);
   tracker_.CompletePendingRemovals();
+  if (HasLogSpace(editor_.map())) health_tracker_.Update();
   AnswerDeferredRevocations();
   RaiseFeatureVersion(editor_);
   StoreIssueTime();

@@ -9,6 +9,7 @@
 #include "controller/command_sequencer.h"
 #include "controller/controller_context.h"
 #include "controller/controller_state.h"
+#include "controller/health_tracker.h"
 #include "controller/key_rotator.h"
 #include "controller/map_editor.h"
 #include "controller/node_tracker.h"
@@ -60,6 +61,8 @@ class ControllerLeader {
   const ControllerState& state_;
   MapEditor editor_;
   NodeTracker tracker_;
+  HealthTracker health_tracker_{context_.loop, editor_, tracker_.reports(),
+                                context_.replacement_delay};
   PlacementDriver placement_;
   Balancer balancer_;
   KeyRotator key_rotator_;

@@ -50,7 +50,7 @@ size_t GetDesiredVoterCount(const PlacementModel& model, const PlacementInput& i
 // is left.
 NodeId FindLeavingVoter(const PlacementModel& model, const Group& group, NodeId removed) {
   NodeId best = kNoNode;
-  std::pair<bool, size_t> best_rank;
+  std::pair<bool, DomainConflicts> best_rank;
   for (const NodeId voter : group.voters) {
     const Node& node = model.GetNode(voter);
     if (node.condition == NodeCondition::kRemoved ||
@@ -109,14 +109,64 @@ bool ReplaceStalledDestination(PlacementModel& model, Group& group) {
   return false;
 }
 
+// For a move that can wait: it takes only memory that purges no trash and refuses no create.
+bool TryMoveToSpareRoom(PlacementModel& model, Group& group, NodeId voter, std::string reason) {
+  const Node* destination = model.FindDestination(group, voter);
+  if (destination == nullptr || !destination->CanReceive() || destination->IsLikelyToStall(group) ||
+      destination->NeedsPurge(group)) {
+    return false;
+  }
+  model.MoveReplica(group, voter, destination->id, std::move(reason));
+  return true;
+}
+
+// A group whose majority depends on a faulty voter does not wait for one that is down.
+bool ReplaceDownVoterEarly(PlacementModel& model, Group& group) {
+  size_t reliable_count = 0;
+  bool has_faulty_voter = false;
+  const Node* down_voter = nullptr;
+  for (const NodeId voter : group.target_voters) {
+    const Node& node = model.GetNode(voter);
+    const bool is_healthy = node.health == PlacementHealth::kHealthy;
+    if (is_healthy && !node.is_down) ++reliable_count;
+    if (is_healthy && node.is_down) down_voter = &node;
+    has_faulty_voter |= !is_healthy;
+  }
+  return down_voter != nullptr && has_faulty_voter &&
+         2 * reliable_count <= group.target_voters.size() &&
+         TryMoveToSpareRoom(
+             model, group, down_voter->id,
+             fmt::format("node {} is down, and another voter has a fault", down_voter->id));
+}
+
+// One host at a time, which bounds the work that a wrong verdict can cause.
+bool ReplaceUnhealthyVoter(PlacementModel& model, Group& group) {
+  return absl::c_any_of(std::vector(group.target_voters), [&](NodeId voter) {
+    const Node& source = model.GetNode(voter);
+    const auto is_emptying_other_host = [&](const Node* node) {
+      return node->health == PlacementHealth::kReplaced && node->outgoing_count > 0 &&
+             node != &source && (!source.host_index || node->host_index != source.host_index);
+    };
+    return source.health == PlacementHealth::kReplaced &&
+           absl::c_none_of(model.GetServingNodes(), is_emptying_other_host) &&
+           TryMoveToSpareRoom(model, group, voter, fmt::format("node {} is unhealthy", voter));
+  });
+}
+
 void SeparateFailureDomains(PlacementModel& model, Group& group) {
   for (const NodeId voter : std::vector(group.target_voters)) {
-    const size_t conflict_count = model.CountDomainConflicts(group, model.GetNode(voter), voter);
-    if (conflict_count == 0 || voter == group.preferred_leader) continue;
+    const DomainConflicts conflicts =
+        model.CountDomainConflicts(group, model.GetNode(voter), voter);
+    if (conflicts.in_domain_count == 0 || voter == group.preferred_leader) continue;
     const Node* destination = model.FindDestination(group, voter);
     if (destination != nullptr && destination->CanReceive() &&
-        model.CountDomainConflicts(group, *destination, voter) < conflict_count) {
-      model.MoveReplica(group, voter, destination->id, "two replicas shared a failure domain");
+        destination->health == PlacementHealth::kHealthy &&
+        model.CountDomainConflicts(group, *destination, voter) < conflicts) {
+      model.MoveReplica(group, voter, destination->id,
+                        conflicts.on_host_count > 0 &&
+                                destination->domain_index == model.GetNode(voter).domain_index
+                            ? "two replicas shared a host"
+                            : "two replicas shared a failure domain");
       return;
     }
   }
@@ -125,7 +175,8 @@ void SeparateFailureDomains(PlacementModel& model, Group& group) {
 void RepairGroups(PlacementModel& model, const PlacementInput& input) {
   for (Group& group : model.groups()) {
     if (!group.has_leader || EvacuateVoter(model, group) ||
-        ReplaceStalledDestination(model, group) || !group.IsMovable()) {
+        ReplaceStalledDestination(model, group) || !group.IsMovable() ||
+        ReplaceDownVoterEarly(model, group) || ReplaceUnhealthyVoter(model, group)) {
       continue;
     }
     const size_t desired_count = GetDesiredVoterCount(model, input, group);
@@ -178,11 +229,11 @@ bool AcceptsOptionalMove(const Group& group, const Node& destination) {
 template <typename Score>
 const Node* FindOptionalDestination(const PlacementModel& model, const Group& group,
                                     const Node& source, Score score) {
-  const size_t max_conflict_count = model.GetMaxDomainConflicts(group, source.id);
+  const DomainConflicts max_conflicts = model.GetMaxDomainConflicts(group, source.id);
   const Node* best = nullptr;
   for (const Node* node : model.GetServingNodes()) {
     if ((best == nullptr || score(*node) < score(*best)) && AcceptsOptionalMove(group, *node) &&
-        model.CountDomainConflicts(group, *node, source.id) <= max_conflict_count) {
+        model.CountDomainConflicts(group, *node, source.id) <= max_conflicts) {
       best = node;
     }
   }
@@ -213,7 +264,8 @@ void EvenOutLeaders(PlacementModel& model, Group& group, size_t min_leader_count
   if (source.leader_count < min_leader_count + 2) return;
   const std::string reason = fmt::format("node {} led {} shards", source.id, source.leader_count);
   for (const NodeId voter : group.target_voters) {
-    if (model.GetNode(voter).leader_count + 2 <= source.leader_count) {
+    const Node& node = model.GetNode(voter);
+    if (node.health == PlacementHealth::kHealthy && node.leader_count + 2 <= source.leader_count) {
       model.ChangeLeader(group, voter, reason);
       return;
     }
@@ -248,11 +300,12 @@ void Rebalance(PlacementModel& model, bool may_move_shared) {
   size_t min_leader_count = SIZE_MAX;
   size_t min_replica_count = SIZE_MAX;
   for (const Node* node : model.GetServingNodes()) {
+    if (node->health == PlacementHealth::kReplaced) continue;
     if (node->condition != NodeCondition::kAvailable) return;
     min_leader_count = std::min(min_leader_count, node->leader_count);
     min_replica_count = std::min(min_replica_count, node->replica_count);
   }
-  if (model.GetServingNodes().empty()) return;
+  if (min_leader_count == SIZE_MAX) return;
   const size_t max_move_count = std::max<size_t>(1, model.GetServingNodes().size() / 8);
   for (Group& group : model.groups()) {
     if (model.GetMoveCount() >= max_move_count) return;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -20,6 +21,13 @@ enum class NodeCondition : uint8_t {
   kRemoved,
 };
 
+// Of a node that is not dead. See HealthTracker.
+enum class PlacementHealth : uint8_t {
+  kHealthy,
+  kFaulty,    // It is no reliable voter, and the last choice as a destination.
+  kReplaced,  // Its replicas also move away, where there is room.
+};
+
 struct PlacementNode {
   NodeId id = kNoNode;
   std::string failure_domain;
@@ -28,6 +36,10 @@ struct PlacementNode {
   uint64_t memory_limit_bytes = 0;  // 0 if unknown.
   uint64_t free_disk_bytes = 0;     // 0 if unknown.
   bool is_out_of_space = false;     // Its shards refuse creates.
+  // Within the failure domain. Nodes without one share no host.
+  std::optional<size_t> host_index;
+  PlacementHealth health = PlacementHealth::kHealthy;
+  bool is_down = false;  // A suspect node may merely not have reported to a new leader yet.
 };
 
 struct PlacementGroup {

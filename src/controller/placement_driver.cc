@@ -8,6 +8,7 @@
 
 #include "base/backoff.h"
 #include "controller/placement_input.h"
+#include "protocol/node_health.h"
 
 namespace ridgeway {
 namespace {
@@ -80,8 +81,10 @@ void PlacementDriver::ApplyAction(const PlacementAction& action) {
 NodeId PlacementDriver::ChooseLeader(const pb::GroupRecord& group) const {
   const NodeId desired = GetDesiredLeader(group);
   const pb::NodeRecord* node = editor_.map().FindNode(desired);
+  const ReportTable::NodeEntry* entry = tracker_.reports().FindNode(desired);
   const bool can_lead = node != nullptr &&
                         tracker_.GetCondition(*node) == NodeCondition::kAvailable &&
+                        !IsUnhealthy(node->health()) && !entry->report.load().is_fault_local() &&
                         absl::c_linear_search(group.observed().voters(), desired);
   return can_lead ? desired : kNoNode;
 }
@@ -109,6 +112,10 @@ void PlacementDriver::RestoreLeader(const pb::GroupRecord& group) {
   if (target == last.node && now < last.lost_at + last.return_delay) return;
   TransferBackoff& backoff =
       backoffs_.try_emplace(group.id(), TransferBackoff{now, now}).first->second;
+  const bool is_declined = absl::c_linear_search(
+      tracker_.reports().FindNode(target)->report.replica_problems().groups_declining_leadership(),
+      group.id());
+  if (std::exchange(backoff.is_declined, is_declined) && !is_declined) backoff = {now, now};
   if (now < backoff.next_attempt) return;
   if (now > backoff.next_attempt + kTransferBackoffLifetime) backoff.first_attempt = now;
   const Duration delay =

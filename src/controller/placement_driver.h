@@ -31,6 +31,7 @@ class PlacementDriver {
   struct TransferBackoff {
     TimePoint first_attempt;
     TimePoint next_attempt;
+    bool is_declined = false;  // The target says so. The backoff ends with that.
   };
 
   PlacementInput BuildInput() const;

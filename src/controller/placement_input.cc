@@ -1,6 +1,22 @@
 #include "controller/placement_input.h"
 
+#include "controller/host_table.h"
+#include "protocol/node_health.h"
+
 namespace ridgeway {
+namespace {
+
+PlacementHealth GetPlacementHealth(const pb::NodeRecord& node, const pb::NodeReport* report,
+                                   const HostTable& hosts) {
+  if (node.health().verdict() == pb::NodeHealth::REPLACED) return PlacementHealth::kReplaced;
+  const bool is_faulty =
+      (IsUnhealthy(node.health()) && hosts.CanMoveRelieve(node.health().fault())) ||
+      (report != nullptr && report->load().is_fault_local() &&
+       hosts.CanMoveRelieve(report->load().fault()));
+  return is_faulty ? PlacementHealth::kFaulty : PlacementHealth::kHealthy;
+}
+
+}  // namespace
 
 NodeCondition GetNodeCondition(const pb::NodeRecord& node, const pb::NodeReport* report,
                                bool is_suspect) {
@@ -17,10 +33,15 @@ PlacementInput BuildPlacementInput(const ClusterMap& map, const PlacementSources
   PlacementInput input{.replica_count = map.settings().replica_count(),
                        .initial_node_count = map.settings().initial_node_count()};
   std::map<GroupId, std::vector<NodeId>> diverged_nodes;
+  const HostTable hosts(map);
   for (const auto& [id, record] : map.nodes()) {
     PlacementNode& node = input.nodes.emplace_back(
         PlacementNode{id, record.failure_domain(), sources.get_condition(record)});
-    if (const pb::NodeReport* report = sources.find_node_report(id)) {
+    const pb::NodeReport* report = sources.find_node_report(id);
+    node.host_index = hosts.GetHostIndex(id);
+    node.health = GetPlacementHealth(record, report, hosts);
+    node.is_down = !record.up();
+    if (report != nullptr) {
       node.resident_bytes = report->load().resident_bytes();
       node.memory_limit_bytes = report->load().memory_limit_bytes();
       node.free_disk_bytes = report->load().free_disk_bytes();

@@ -1,6 +1,7 @@
 #include "controller/placement_model.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <span>
@@ -15,6 +16,27 @@ constexpr double kMaxMemoryFraction = 0.9;
 constexpr double kPurgeMemoryFraction = 0.84;
 constexpr uint64_t kDiskBytesPerStateByte = 3;  // Two snapshots and the log.
 
+using VoterList = absl::InlinedVector<const PlacementModel::Node*, 5>;
+
+VoterList ListRemainingVoters(const PlacementModel& model, const PlacementGroup& group,
+                              NodeId leaving) {
+  VoterList voters;
+  for (const NodeId voter : group.target_voters) {
+    if (voter != leaving) voters.push_back(&model.GetNode(voter));
+  }
+  return voters;
+}
+
+DomainConflicts CountConflicts(const VoterList& voters, const PlacementModel::Node& node) {
+  DomainConflicts conflicts;
+  for (const PlacementModel::Node* voter : voters) {
+    if (voter->domain_index != node.domain_index) continue;
+    ++conflicts.in_domain_count;
+    if (node.host_index && voter->host_index == node.host_index) ++conflicts.on_host_count;
+  }
+  return conflicts;
+}
+
 }  // namespace
 
 bool PlacementModel::Node::CanReceive() const {
@@ -26,13 +48,17 @@ double PlacementModel::Node::GetMemoryFraction(uint64_t added_bytes) const {
   return static_cast<double>(resident_bytes + added_bytes) / memory_limit_bytes;
 }
 
+bool PlacementModel::Node::NeedsPurge(const PlacementGroup& group) const {
+  return GetMemoryFraction(group.memory_bytes) > kPurgeMemoryFraction;
+}
+
 bool PlacementModel::Node::HasMemoryAfterPurge(const PlacementGroup& group) const {
   return memory_limit_bytes == 0 || resident_bytes + group.memory_bytes - group.trash_bytes <=
                                         kMaxMemoryFraction * memory_limit_bytes + trash_bytes;
 }
 
 bool PlacementModel::Node::IsLikelyToStall(const PlacementGroup& group) const {
-  return is_out_of_space ||
+  return is_out_of_space || health != PlacementHealth::kHealthy ||
          (free_disk_bytes != 0 && free_disk_bytes < kDiskBytesPerStateByte * group.memory_bytes) ||
          absl::c_linear_search(group.stalled_nodes, id);
 }
@@ -63,38 +89,38 @@ PlacementModel::PlacementModel(const PlacementInput& input) : replica_count_(inp
   }
 }
 
-size_t PlacementModel::CountDomainConflicts(const Group& group, const Node& node,
-                                            NodeId leaving) const {
-  return absl::c_count_if(group.target_voters, [&](NodeId voter) {
-    return voter != leaving && GetNode(voter).domain_index == node.domain_index;
-  });
+DomainConflicts PlacementModel::CountDomainConflicts(const Group& group, const Node& node,
+                                                     NodeId leaving) const {
+  return CountConflicts(ListRemainingVoters(*this, group, leaving), node);
 }
 
 const PlacementModel::Node* PlacementModel::FindLeastConflictingNode(const Group& group,
                                                                      NodeId leaving) const {
+  const VoterList voters = ListRemainingVoters(*this, group, leaving);
   const Node* best = nullptr;
-  size_t best_conflict_count = SIZE_MAX;
+  DomainConflicts best_conflicts;
   for (const Node* node : member_nodes_) {
-    if (node->id != leaving && absl::c_linear_search(group.target_voters, node->id)) continue;
-    const size_t conflict_count = CountDomainConflicts(group, *node, leaving);
-    if (conflict_count == 0) return node;
-    if (conflict_count < best_conflict_count) {
+    if (absl::c_linear_search(voters, node)) continue;
+    const DomainConflicts conflicts = CountConflicts(voters, *node);
+    if (conflicts.in_domain_count == 0) return node;
+    if (best == nullptr || conflicts < best_conflicts) {
       best = node;
-      best_conflict_count = conflict_count;
+      best_conflicts = conflicts;
     }
   }
   return best;
 }
 
-size_t PlacementModel::GetMaxDomainConflicts(const Group& group, NodeId leaving) const {
+DomainConflicts PlacementModel::GetMaxDomainConflicts(const Group& group, NodeId leaving) const {
   const Node* node = FindLeastConflictingNode(group, leaving);
-  const size_t conflict_count = node == nullptr ? 0 : CountDomainConflicts(group, *node, leaving);
+  const DomainConflicts conflicts =
+      node == nullptr ? DomainConflicts() : CountDomainConflicts(group, *node, leaving);
   // A controller with two extra voters survives as many domain failures as a shard does even with
   // two voters in a domain, so it must not block a drain that the shards permit.
   const bool drains_extra_voter = group.target_voters.size() >= replica_count_ + 2 &&
                                   leaving != kNoNode &&
                                   GetNode(leaving).condition == NodeCondition::kDraining;
-  return std::max<size_t>(conflict_count, drains_extra_voter ? 1 : 0);
+  return drains_extra_voter ? std::max(conflicts, DomainConflicts{1, 1}) : conflicts;
 }
 
 std::vector<NodeId> PlacementModel::ListVotersOfLeader(const Group& group) const {
@@ -109,21 +135,17 @@ std::vector<NodeId> PlacementModel::ListVotersOfLeader(const Group& group) const
 
 const PlacementModel::Node* PlacementModel::FindDestination(const Group& group, NodeId leaving,
                                                             size_t start_index) const {
-  std::vector<size_t> used_domains;
-  for (const NodeId voter : group.target_voters) {
-    if (voter != leaving) used_domains.push_back(GetNode(voter).domain_index);
-  }
+  const VoterList voters = ListRemainingVoters(*this, group, leaving);
   const std::vector<NodeId> leader_voters = ListVotersOfLeader(group);
   const Node* best = nullptr;
-  std::tuple<size_t, bool, bool, bool, size_t, ptrdiff_t, size_t> best_rank;
+  std::tuple<DomainConflicts, bool, bool, bool, size_t, ptrdiff_t, size_t> best_rank;
   for (size_t count = 0; count < serving_nodes_.size(); ++count) {
     const Node* node = serving_nodes_[(start_index + count) % serving_nodes_.size()];
     if (absl::c_linear_search(group.target_voters, node->id) || !node->HasMemoryAfterPurge(group)) {
       continue;
     }
-    const bool needs_purge = node->GetMemoryFraction(group.memory_bytes) > kPurgeMemoryFraction;
-    const decltype(best_rank) rank(absl::c_count(used_domains, node->domain_index),
-                                   node->IsLikelyToStall(group), !node->CanReceive(), needs_purge,
+    const decltype(best_rank) rank(CountConflicts(voters, *node), node->IsLikelyToStall(group),
+                                   !node->CanReceive(), node->NeedsPurge(group),
                                    node->replica_count, -absl::c_count(leader_voters, node->id),
                                    node->leader_count);
     if (best == nullptr || rank < best_rank) {
@@ -170,10 +192,11 @@ void PlacementModel::CreateShards(size_t shard_count, const std::string& reason)
   // All leaders are placed before any follower, so that the followers fill in around them.
   const size_t first_index = groups_.size();
   while (groups_.size() < first_index + shard_count && groups_.size() <= kMaxShard) {
-    const NodeId leader = (*absl::c_min_element(available_nodes, [](auto* left, auto* right) {
-                            return std::tie(left->leader_count, left->replica_count) <
-                                   std::tie(right->leader_count, right->replica_count);
-                          }))->id;
+    const NodeId leader =
+        (*absl::c_min_element(available_nodes, [](auto* left, auto* right) {
+          return std::tie(left->health, left->leader_count, left->replica_count) <
+                 std::tie(right->health, right->leader_count, right->replica_count);
+        }))->id;
     groups_.push_back({{.id = static_cast<GroupId>(groups_.size()),
                         .target_voters = {leader},
                         .preferred_leader = leader}});

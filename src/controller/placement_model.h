@@ -8,6 +8,16 @@
 
 namespace ridgeway {
 
+// The voters of a group that can fail together with a node. A failure domain is a path: the
+// configured name, and then the host.
+struct DomainConflicts {
+  size_t in_domain_count = 0;
+  size_t on_host_count = 0;
+
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
+  auto operator<=>(const DomainConflicts&) const = default;
+};
+
 // The cluster as it will be once the moves in flight and the actions planned so far are done.
 class PlacementModel {
  public:
@@ -24,9 +34,11 @@ class PlacementModel {
     }
     bool CanReceive() const;
     double GetMemoryFraction(uint64_t added_bytes) const;
+    bool NeedsPurge(const PlacementGroup& group) const;
     bool HasMemoryAfterPurge(const PlacementGroup& group) const;
 
-    // True if it lacks the space for a replica of `group`, or has recently failed to receive one.
+    // True if it lacks the space for a replica of `group`, has recently failed to receive one, or
+    // has a fault.
     bool IsLikelyToStall(const PlacementGroup& group) const;
   };
 
@@ -48,7 +60,7 @@ class PlacementModel {
   size_t GetMoveCount() const { return move_count_; }
 
   // Counts the target voters of `group`, other than `leaving`, in the failure domain of `node`.
-  size_t CountDomainConflicts(const Group& group, const Node& node, NodeId leaving) const;
+  DomainConflicts CountDomainConflicts(const Group& group, const Node& node, NodeId leaving) const;
 
   // Returns the node with the fewest domain conflicts of all that may ever hold the replica on
   // `leaving`, or null. That includes `leaving`, and nodes that are down, draining or full: only
@@ -56,7 +68,7 @@ class PlacementModel {
   const Node* FindLeastConflictingNode(const Group& group, NodeId leaving) const;
 
   // The most domain conflicts that any move of the replica on `leaving` may accept.
-  size_t GetMaxDomainConflicts(const Group& group, NodeId leaving) const;
+  DomainConflicts GetMaxDomainConflicts(const Group& group, NodeId leaving) const;
 
   // Returns the target voters of the other shards with the preferred leader of `group`, once for
   // each shard. A leader sends one message for all the shards that it shares with a follower.

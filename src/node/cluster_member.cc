@@ -10,6 +10,7 @@
 #include "node/control/frame_replies.h"
 #include "node/node_files.h"
 #include "node/rpc/controller_call.h"
+#include "protocol/node_health.h"
 #include "raft/copy_advice.h"
 
 namespace ridgeway {
@@ -151,6 +152,7 @@ Status ClusterMember::Start(const ClusterMap& stored_map) {
   PublishLabel();
   clock_.Start();
   monitor_.Start();
+  health_monitor_.Start();
   datagram_monitor_.Start();
   reporter_.ReportSoon();
   spdlog::info("event=started node={} cluster={:016x} address={}", id(), identity_.cluster().id(),
@@ -268,6 +270,8 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
     duplicate_detector_.HandleProbe(sender, message.duplicate_probe());
   } else if (message.has_duplicate_probe_reply()) {
     duplicate_detector_.HandleProbeReply(sender, message);
+  } else if (message.has_health_probe()) {
+    health_monitor_.HandleProbe(sender, message.health_probe());
   } else if (message.has_digest_query()) {
     scrubber_->comparer().HandleQuery(sender, message.digest_query());
   } else if (message.has_digest_answer()) {
@@ -477,6 +481,13 @@ NodeMetrics ClusterMember::GetMetrics() const {
       group.requests = replica->metrics();
       group.summary = replica->GetSummary();
     }
+  }
+  const bool reports_others = replicas_.members().contains(kControllerGroup);
+  for (const auto& [node_id, node] : copy_.map().nodes()) {
+    const bool is_unhealthy = IsClusterMember(node) && IsUnhealthy(node.health());
+    if (node_id != id() && !(reports_others && is_unhealthy)) continue;
+    metrics.unhealthy_nodes.push_back(
+        {node.address(), is_unhealthy ? node.health().fault() : pb::NODE_FAULT_NONE});
   }
   return metrics;
 }

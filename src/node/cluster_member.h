@@ -9,6 +9,7 @@
 #include "node/control/control_service.h"
 #include "node/control/route_service.h"
 #include "node/duplicate_detector.h"
+#include "node/health/health_monitor.h"
 #include "node/local_replicas.h"
 #include "node/read_relay/hot_reads.h"
 #include "node/reporting/load_monitor.h"
@@ -135,9 +136,12 @@ class ClusterMember final : private PeerMessenger::Handler {
   bool is_stopping_ = false;
   ConnectionWarmer warmer_{runtime_.loop, messenger_, copy_.map(),
                            options_.max_warm_connection_count};
+  HealthMonitor health_monitor_{{runtime_.loop, messenger_, copy_.map(), replicas_, monitor_,
+                                 std::bind_front(&ClusterMember::GetReplicaPeers, this)}};
   DatagramMonitor datagram_monitor_{runtime_.loop, messenger_,
                                     std::bind_front(&ClusterMember::GetReplicaPeers, this),
-                                    std::bind_front(&ClusterMember::OnDatagramStateChanged, this)};
+                                    std::bind_front(&ClusterMember::OnDatagramStateChanged, this),
+                                    [this] { health_monitor_.HandleMissedPing(); }};
   Timer stop_timer_;
 };
 

@@ -12,6 +12,7 @@
 #include "cli/remote_cluster.h"
 #include "cli/version_status.h"
 #include "cli/wait.h"
+#include "protocol/node_health.h"
 #include "protocol/upgrade_messages.h"
 #include "runtime/security/credentials.h"
 
@@ -44,19 +45,21 @@ void AddMeasurements(bool is_known, const Json& measurements, Json& object) {
 
 Json ConvertNode(const pb::NodeStatus& node) {
   const pb::NodeLoad& load = node.load();
-  Json result = {{"id", node.id()},
-                 {"state", GetStateName(node.state())},
-                 {"address", node.address()},
-                 {"failure_domain", node.failure_domain()},
-                 {"pid", node.process().pid()},
-                 {"data_directory", node.process().data_directory()},
-                 {"metrics_url", node.process().metrics_url()},
-                 {"newest_feature_version", GetNewestFeatureVersion(node.process())},
-                 {"dashboard_url", node.process().dashboard_url()},
-                 {"certificate_serial", fmt::to_string(node.process().certificate_serial())},
-                 {"certificate_expires_at_s", node.process().certificate_expires_at_s()},
-                 {"replica_count", node.replica_count()},
-                 {"leader_count", node.leader_count()}};
+  Json result = {
+      {"id", node.id()},
+      {"state", GetStateName(node.state())},
+      {"address", node.address()},
+      {"failure_domain", node.failure_domain()},
+      {"pid", node.process().pid()},
+      {"data_directory", node.process().data_directory()},
+      {"metrics_url", node.process().metrics_url()},
+      {"newest_feature_version", GetNewestFeatureVersion(node.process())},
+      {"dashboard_url", node.process().dashboard_url()},
+      {"certificate_serial", fmt::to_string(node.process().certificate_serial())},
+      {"certificate_expires_at_s", node.process().certificate_expires_at_s()},
+      {"replica_count", node.replica_count()},
+      {"leader_count", node.leader_count()},
+      {"fault", IsUnhealthy(node.health()) ? Json(GetFaultName(node.health().fault())) : Json()}};
   AddMeasurements(node.has_load(),
                   {{"cpu_utilization", load.cpu_utilization()},
                    {"lookups_per_second", load.lookups_per_second()},
@@ -118,6 +121,10 @@ std::string FormatStatusJson(const pb::StatusReply& status) {
         {"aborted_transactions", counters.aborted_transactions()}}},
       {"warnings", status.warnings()}};
   result["controller"]["available"] = status.controller_available();
+  AddMeasurements(status.has_fault_tolerance(),
+                  {{"tolerated_domain_failures", status.fault_tolerance().domain_count()},
+                   {"tolerated_host_failures", status.fault_tolerance().host_count()}},
+                  result);
   for (const pb::NodeStatus& node : status.nodes()) result["nodes"].push_back(ConvertNode(node));
   for (const pb::GroupStatus& shard : status.shards()) {
     result["shards"].push_back(ConvertShard(shard));
@@ -174,6 +181,14 @@ std::string FormatShardTable(const pb::StatusReply& status) {
   return FormatTable(rows);
 }
 
+std::string DescribeFaultTolerance(const pb::StatusReply& status) {
+  if (!status.has_fault_tolerance()) return {};
+  return fmt::format(
+      "the placement survives the loss of any {} of the failure domains, or of any {} of the "
+      "hosts\n",
+      status.fault_tolerance().domain_count(), status.fault_tolerance().host_count());
+}
+
 std::string FormatStatusText(const pb::StatusReply& status) {
   const pb::ShardCounters& counters = status.counters();
   std::string text = fmt::format(
@@ -184,8 +199,8 @@ std::string FormatStatusText(const pb::StatusReply& status) {
       FormatLeader(status.controller()), FormatReplicas(status.controller()),
       status.partial_counters() ? "partial totals: at least " : "", counters.splits(),
       counters.migrations(), counters.merges(), GetMaxWritePauseMs(counters),
-      DescribeFeatureVersion(status), FormatNodeTable(status), FormatShardTable(status),
-      FormatClientTable(status.versions()));
+      DescribeFaultTolerance(status) + DescribeFeatureVersion(status), FormatNodeTable(status),
+      FormatShardTable(status), FormatClientTable(status.versions()));
   const auto node = std::ranges::find(status.nodes(), pb::NODE_STATE_UP, &pb::NodeStatus::state);
   if (node != status.nodes().end()) {
     text += fmt::format("\ndashboard, on the host of node {}: {}\n", node->id(),

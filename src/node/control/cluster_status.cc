@@ -12,9 +12,11 @@
 #include "controller/balancer/options.h"
 #include "controller/forked_group.h"
 #include "controller/placement_input.h"
+#include "node/control/health_status.h"
 #include "node/control/version_status.h"
 #include "protocol/disk_damage.h"
 #include "protocol/garbage_messages.h"
+#include "protocol/node_health.h"
 #include "raft/copy_advice.h"
 #include "runtime/cluster_time.h"
 #include "runtime/security/credentials.h"
@@ -142,12 +144,27 @@ class StatusBuilder {
     FindColocatedContainers(group);
     if (has_leader) FindLaggingReplicas(*report->second, group);
     if (!is_shard) return;
-    is_moving_ |= group.leader() != GetDesiredLeader(record);
+    is_moving_ |= group.leader() != GetDesiredLeader(record) && !DeclinesLeadership(record);
     if (!has_leader) return leaderless_shards_.push_back(record.id());
     ++roles_[group.leader()].leader_count;
     *group.mutable_summary() = report->second->summary();
     if (group.summary().is_offline()) offline_shards_.push_back(record.id());
     AddCounters(group.summary().counters(), *status_.mutable_counters());
+  }
+
+  // The leadership then stays where it is, so nothing is moving.
+  bool DeclinesLeadership(const pb::GroupRecord& group) {
+    const pb::NodeRecord* node = map_.FindNode(GetDesiredLeader(group));
+    if (node == nullptr) return false;
+    if (IsUnhealthy(node->health())) return true;
+    const pb::NodeReport* report = FindReport(node_reports_, node->id());
+    if (report == nullptr ||
+        !absl::c_linear_search(report->replica_problems().groups_declining_leadership(),
+                               group.id())) {
+      return false;
+    }
+    declining_nodes_.insert(node->id());
+    return true;
   }
 
   void FindLaggingReplicas(const pb::GroupReport& leader_report, pb::GroupStatus& group) {
@@ -263,6 +280,9 @@ class StatusBuilder {
                       leaderless_shards_.size(), status_.shards_size()));
     }
     AddListWarning("nodes that are down", down_nodes_);
+    AddListWarning(
+        "nodes that keep declining to lead their shards, as for a lack of CPU time or a slow disk",
+        {declining_nodes_.begin(), declining_nodes_.end()});
     AddListWarning("nodes whose UDP port is blocked", blocked_nodes_);
     AddListWarning("nodes that are out of memory or disk space", full_nodes_);
     AddListWarning("nodes with a replica that cannot catch up for lack of memory", outgrown_nodes_);
@@ -423,6 +443,7 @@ class StatusBuilder {
   std::vector<NodeId> expired_nodes_;
   std::vector<NodeId> expiring_nodes_;
   std::set<NodeId> colocated_nodes_;
+  std::set<NodeId> declining_nodes_;
   std::set<NodeId> conflicting_nodes_;
   size_t active_node_count_ = 0;
   size_t min_voter_count_ = SIZE_MAX;
@@ -437,6 +458,7 @@ class StatusBuilder {
 pb::StatusReply BuildClusterStatus(const ClusterMap& map,
                                    const std::vector<pb::NodeReport>& reports) {
   pb::StatusReply status = StatusBuilder(map, reports).Build();
+  AddHealthStatus(map, status);
   AddVersionStatus(map, reports, status);
   return status;
 }

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "base/host_resources.h"
+#include "protocol/node_health.h"
 
 namespace ridgeway {
 namespace {
@@ -19,6 +20,10 @@ class MetricList {
   void SelectGroup(GroupId group) { labels_ = {{"shard", std::to_string(group)}}; }
 
   void SelectClass(std::string_view name) { labels_ = {{"class", std::string(name)}}; }
+
+  void SelectUnhealthyNode(const NodeMetrics::UnhealthyNode& node) {
+    labels_ = {{"address", node.address}, {"fault", std::string(GetFaultName(node.fault))}};
+  }
 
   void Add(const std::string& name, double value, const char* help) {
     const bool is_counter = name.ends_with("_total");
@@ -214,6 +219,11 @@ std::string FormatMetrics(const DaemonMetrics& metrics) {
     list.SelectGroup(group.raft.group);
     AddRaftMetrics(group.raft, list);
     if (group.raft.group != kControllerGroup) AddShardMetrics(group, list);
+  }
+  for (const NodeMetrics::UnhealthyNode& unhealthy : metrics.node.unhealthy_nodes) {
+    list.SelectUnhealthyNode(unhealthy);
+    list.Add("unhealthy_node", unhealthy.fault != pb::NODE_FAULT_NONE,
+             "1 if the controller has found the node at the address unhealthy.");
   }
   return list.Serialize();
 }

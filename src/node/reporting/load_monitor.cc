@@ -104,7 +104,6 @@ void LoadMonitor::TakeSample() {
 void LoadMonitor::UpdateRates(const ProcessUsage& usage) {
   const double seconds = ToSeconds(runtime_.loop.Now() - window_start_);
   const ReplicaMetrics metrics = replicas_.GetTotalMetrics();
-  const Duration loop_cpu_time = usage.loop_cpu_time - window_usage_.loop_cpu_time;
   UpdateUtilization(usage, seconds);
   load_.set_lookups_per_second((metrics.lookup_count - window_metrics_.lookup_count) / seconds);
   load_.set_writes_per_second((metrics.write_count - window_metrics_.write_count) / seconds);
@@ -114,7 +113,6 @@ void LoadMonitor::UpdateRates(const ProcessUsage& usage) {
       (metrics.write_latency - window_metrics_.write_latency).EstimateQuantile(0.99)));
   window_start_ = runtime_.loop.Now();
   window_metrics_ = metrics;
-  starvation_detector_.ObserveWindow(load_, ToSeconds(loop_cpu_time) / seconds, replicas_);
 }
 
 void LoadMonitor::UpdateUtilization(const ProcessUsage& usage, double seconds) {
@@ -130,6 +128,8 @@ void LoadMonitor::UpdateUtilization(const ProcessUsage& usage, double seconds) {
   };
   load_.set_loop_utilization(get_fraction(std::max(runnable_time, busy_time)));
   load_.set_core_wait_fraction(get_fraction(wait_time));
+  const double cpu_fraction = get_fraction(runnable_time - wait_time);
+  loop_cpu_share_ = cpu_fraction > 0 ? cpu_fraction / load_.loop_utilization() : 1;
 }
 
 void LoadMonitor::CheckClockAndCertificate() {
@@ -149,9 +149,17 @@ void LoadMonitor::SetDatagramsBlocked(bool is_blocked, bool is_local) {
   UpdateLeadershipAvoidance();
 }
 
+void LoadMonitor::SetFault(pb::NodeFault fault, bool is_local, bool avoids_leadership) {
+  load_.set_fault(fault);
+  load_.set_is_fault_local(is_local);
+  is_unhealthy_ = avoids_leadership;
+  UpdateLeadershipAvoidance();
+}
+
 // No client or peer can open a connection to a node whose certificate has expired.
 void LoadMonitor::UpdateLeadershipAvoidance() {
-  replicas_.host().SetAvoidsLeadership(is_blocked_locally_ || load_.certificate_expired());
+  replicas_.host().SetAvoidsLeadership(is_blocked_locally_ || load_.certificate_expired() ||
+                                       is_unhealthy_);
 }
 
 void LoadMonitor::MeasureDiskSpace() {

@@ -6,7 +6,6 @@
 #include "node/local_replicas.h"
 #include "node/memory_account.h"
 #include "node/node_options.h"
-#include "node/reporting/starvation_detector.h"
 #include "node/trash_limiter.h"
 #include "protocol/control.pb.h"
 
@@ -25,8 +24,14 @@ class LoadMonitor {
 
   const pb::NodeLoad& load() const { return load_; }
 
+  // The part of load().loop_utilization() in which the loop had a core. 1 if that is unknown.
+  double GetLoopCpuShare() const { return loop_cpu_share_; }
+
   // `is_local` means that the datagrams of other nodes pass.
   void SetDatagramsBlocked(bool is_blocked, bool is_local);
+
+  // See HealthMonitor.
+  void SetFault(pb::NodeFault fault, bool is_local, bool avoids_leadership);
 
  private:
   void TakeSample();
@@ -44,10 +49,11 @@ class LoadMonitor {
   MemoryAccount memory_account_;
   TrashLimiter trash_limiter_{runtime_.loop, clock_, replicas_, options_.memory_limit_bytes};
   pb::NodeLoad load_;
+  double loop_cpu_share_ = 1;
   bool is_blocked_locally_ = false;
+  bool is_unhealthy_ = false;
 
   // At the start of the current rate window.
-  StarvationDetector starvation_detector_;
   TimePoint window_start_;
   ProcessUsage window_usage_;
   Duration window_busy_time_{};

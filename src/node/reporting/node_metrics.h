@@ -19,6 +19,11 @@ struct NodeMetrics {
     pb::ShardSummary summary;  // Empty for the controller.
   };
 
+  struct UnhealthyNode {
+    std::string address;
+    pb::NodeFault fault = pb::NODE_FAULT_NONE;
+  };
+
   NodeId node = kNoNode;
   std::string health_problem;  // Empty if the node is healthy.
   bool is_controller_reachable = false;
@@ -39,6 +44,8 @@ struct NodeMetrics {
   ReplicaMetrics requests;  // Summed over all replicas, removed ones included.
   HotReadMetrics hot_reads;
   std::vector<Group> groups;
+  // Only on the nodes of the controller, since an unhealthy node may not answer for itself.
+  std::vector<UnhealthyNode> unhealthy_nodes;
 };
 
 }  // namespace ridgeway

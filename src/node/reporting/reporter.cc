@@ -56,6 +56,9 @@ void AddReplicaProblems(const raft::GroupStatus& status, pb::NodeReport& report)
   if (status.is_suspended || status.refused_state_bytes > 0) {
     report.mutable_replica_problems()->add_suspended_groups(status.group);
   }
+  if (status.declines_leadership) {
+    report.mutable_replica_problems()->add_groups_declining_leadership(status.group);
+  }
   if (status.is_blocked_as_copy) {
     report.mutable_replica_problems()->add_groups_blocked_as_copy(status.group);
   }

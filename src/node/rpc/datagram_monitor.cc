@@ -19,10 +19,12 @@ constexpr size_t kPeersPerRound = 4;
 
 DatagramMonitor::DatagramMonitor(EventLoop& loop, PeerMessenger& messenger,
                                  std::function<std::vector<NodeId>()> get_peers,
-                                 std::function<void(State)> on_state_changed)
+                                 std::function<void(State)> on_state_changed,
+                                 std::function<void()> on_ping_missed)
     : messenger_(messenger),
       get_peers_(std::move(get_peers)),
       on_state_changed_(std::move(on_state_changed)),
+      on_ping_missed_(std::move(on_ping_missed)),
       next_peer_index_(loop.GenerateRandom()),
       timer_(loop) {}
 
@@ -33,6 +35,7 @@ void DatagramMonitor::OnTimer() {
   if (was_ping_answered_) {
     SendMessage(responder, MessageType::kDatagramPing);
   } else {
+    on_ping_missed_();
     FinishRound();
     StartRound();
   }

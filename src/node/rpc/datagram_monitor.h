@@ -24,7 +24,8 @@ class DatagramMonitor {
   // `get_peers` returns nodes to which this one has connections anyway.
   DatagramMonitor(EventLoop& loop, PeerMessenger& messenger,
                   std::function<std::vector<NodeId>()> get_peers,
-                  std::function<void(State)> on_state_changed);
+                  std::function<void(State)> on_state_changed,
+                  std::function<void()> on_ping_missed);
 
   void Start() { OnTimer(); }
   void HandleMessage(NodeId sender, std::string_view body);
@@ -47,6 +48,7 @@ class DatagramMonitor {
   PeerMessenger& messenger_;
   const std::function<std::vector<NodeId>()> get_peers_;
   const std::function<void(State)> on_state_changed_;
+  const std::function<void()> on_ping_missed_;
   State state_ = State::kPassing;
   NodeId datagram_responder_ = kNoNode;  // The first since the last timer.
   bool was_ping_answered_ = false;       // Between the last two timers.

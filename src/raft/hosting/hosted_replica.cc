@@ -108,7 +108,8 @@ void HostedReplica::Tick(bool is_pinning) {
   UpdateConditions();
   UpdateConsensus().Tick();
   snapshots_.Tick(is_pinning);
-  if (GetState().conditions.declines_transfers || GetState().conditions.is_disk_slow) {
+  if (GetLeader() != kNoNode &&
+      (GetState().conditions.declines_transfers || GetState().conditions.is_disk_slow)) {
     const TimePoint now = GetHost().loop.Now();
     if (now >= std::exchange(last_decline_time_, now) + kMaxDeclineGap) first_decline_time_ = now;
   }

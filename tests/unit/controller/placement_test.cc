@@ -96,6 +96,84 @@ class PlacementTest : public testing::Test {
   PlacementInput input_;
 };
 
+// Four racks of two hosts with two nodes each. The nodes of a host have consecutive ids.
+class HostPlacementTest : public PlacementTest {
+ protected:
+  void FormCluster(uint32_t replica_count, bool knows_hosts = true) {
+    input_.replica_count = replica_count;
+    input_.initial_node_count = 16;
+    for (NodeId id = 1; id <= 16; ++id) input_.nodes.push_back({id, std::to_string((id - 1) / 4)});
+    if (knows_hosts) AssignHosts();
+    RunUntilQuiet();
+  }
+
+  void AssignHosts() {
+    for (PlacementNode& node : input_.nodes) node.host_index = (node.id - 1) / 2;
+  }
+
+  size_t CountGroupsWithASharedHost() const {
+    return std::ranges::count_if(input_.groups, [](const PlacementGroup& group) {
+      std::set<NodeId> hosts;
+      for (const NodeId voter : group.voters) hosts.insert((voter - 1) / 2);
+      return hosts.size() < group.voters.size();
+    });
+  }
+};
+
+TEST_F(HostPlacementTest, NewGroupsHaveOneReplicaOnEachHost) {
+  FormCluster(/*replica_count=*/5);
+  EXPECT_EQ(CountGroupsWithASharedHost(), 0);
+  ExpectEvenSpread();
+}
+
+TEST_F(HostPlacementTest, PlacementThatIgnoredHostsConverges) {
+  FormCluster(/*replica_count=*/5, /*knows_hosts=*/false);
+  ASSERT_GT(CountGroupsWithASharedHost(), 0);
+  AssignHosts();
+  RunUntilQuiet();
+  EXPECT_EQ(CountGroupsWithASharedHost(), 0);
+  ExpectEvenSpread(/*max_difference=*/2);
+}
+
+TEST_F(HostPlacementTest, UnhealthyHostsAreEmptiedOneAtATime) {
+  FormCluster(/*replica_count=*/3);
+  for (const NodeId id : {1, 2, 5, 6}) GetNode(id).health = PlacementHealth::kReplaced;
+  std::set<NodeId> source_hosts;
+  for (const PlacementAction& action : PlanPlacement(input_)) {
+    if (action.group == kControllerGroup) continue;
+    for (const NodeId voter : input_.groups.at(action.group).voters) {
+      if (std::ranges::count(action.voters, voter) == 0) source_hosts.insert((voter - 1) / 2);
+    }
+  }
+  EXPECT_THAT(source_hosts, SizeIs(1));
+  RunUntilQuiet();
+  for (const NodeId id : {1, 2, 5, 6}) EXPECT_THAT(GetAllVoters(), Not(Contains(id)));
+  ExpectDistinctDomains();
+}
+
+TEST_F(HostPlacementTest, UnhealthyNodeKeepsReplicasThatWouldFillAnother) {
+  FormCluster(/*replica_count=*/3);
+  for (PlacementNode& node : input_.nodes) {
+    node.memory_limit_bytes = 1000;
+    node.resident_bytes = 700;
+  }
+  for (PlacementGroup& group : input_.groups) group.memory_bytes = 150;
+  GetNode(1).health = PlacementHealth::kReplaced;
+  EXPECT_THAT(PlanPlacement(input_), IsEmpty());
+}
+
+TEST_F(HostPlacementTest, DownVoterIsReplacedAtOnceOnlyBesideAFaultyOne) {
+  FormCluster(/*replica_count=*/3);
+  const std::vector<NodeId> voters = input_.groups.at(1).voters;
+  GetNode(voters[0]).condition = NodeCondition::kSuspect;
+  GetNode(voters[0]).is_down = true;
+  EXPECT_THAT(PlanPlacement(input_), IsEmpty());
+  GetNode(voters[1]).health = PlacementHealth::kFaulty;
+  RunUntilQuiet();
+  EXPECT_THAT(input_.groups.at(1).voters, Not(Contains(voters[0])));
+  EXPECT_THAT(input_.groups.at(1).voters, Contains(voters[1]));
+}
+
 TEST_F(PlacementTest, WaitsForTheInitialNodes) {
   input_.initial_node_count = 5;
   AddNodes(4);
