@@ -17,7 +17,7 @@ namespace {
 
 // Every node sends a full report at this interval times the node count, so their total rate is
 // fixed.
-constexpr Duration kRefreshIntervalPerNode = 20ms;
+constexpr Duration kRefreshIntervalPerNode = 25ms;
 
 // Each reply starts a pass of PartitionSizer over the partitions of the node's leaders. This
 // keeps the passes to a small share of the event loop while routes change continuously.
