@@ -1,0 +1,54 @@
+# Unhealthy hosts
+
+**The problem.** Any report reset a node's replacement timer. So a host that flapped, lost packets or synced slowly kept its replicas, and the next ordinary failure stopped its shards.
+
+All figures are from 16 nodes on 8 hosts in 4 racks (network namespaces on four cores that also compiled), under `peak` at 8,000 operations/s. Each is one run, unless it has several values.
+
+| Fault | 0.2.0: failed requests | Now |
+| --- | --- | --- |
+| Cut off for 15 s of each 15.5 s; another host dies after 64 s | 20,680; 38,069 | 0. The host was empty by then |
+| 30% loss; another host dies 6 s later | 1,590; 0; 5 | 0; longest lookup 354 ms, write 734 ms. The rebuild began 0.9 s after the power loss |
+| Syncs of 1.2 s; another host dies 30 s later | 281; 310 | 0 lookups and 7 writes, in a run in which the host was not replaced (see the first wrong guess) |
+
+## Who judges
+
+| Option | Verdict |
+| --- | --- |
+| Leaders report the part of the time in which each follower was current | The first plan. A lossy leader sees all its followers as late, so the controller would have to attribute bad links in a graph. It says nothing of the cause, and the evidence ends with the last replica |
+| The controller alone moves leaderships | A report takes up to 1 s in a large cluster, travels over the bad link, and the controller's leader may be on the bad host |
+| Each node scores itself, and asks its peers whether they are well | Chosen. Its network is as good as the link to its best peer, so dead or lossy peers do not count against it. A healthy node sends no probe |
+
+The controller adds up the time of such faults and of outages, until a node has had neither for 30 s. An outage counts for at most 5 s, so a restart or two mean nothing, and a dead host is replaced as before.
+
+## Why a general overload moves nothing
+
+1. A fault counts only if most peers have had none for 5 s. For a lack of CPU time, they must also get half of the time that they ask for.
+2. Late timers do not count while the process uses half a core. That is its own load.
+3. No node is judged while over a third have faults.
+4. In a cluster on one host, no replica moves for its disk or CPU, since every destination shares them.
+5. One host is emptied at a time.
+
+This replaces a detector of starved leaders, whose one threshold served for handing over and for declining. On shared cores it passed leaderships to followers just above that threshold: 92 episodes in one bulk load.
+
+## Wrong guesses
+
+- **One flag for all faults of a peer.** On the shared cores every peer was a little short of CPU time, so a host with 1.2 s syncs was reported as a general overload. That shortage now excuses only a lack of CPU time.
+- **Equal weight for each lost probe.** The best of six random walks rises slowly, and a lossy host still led after 3 s in one of two seeds. A loss now counts 1.5 times.
+- **A node that hears nobody needs no rule.** On its return it accepted a leadership before its first probe was answered. It now declines while it is isolated.
+- **Lost probes are the node's own fault once a peer answers again.** The survivor of two restarted peers handed over its shards. A reply now says that its sender has just started.
+
+## Serving beside a dead host
+
+A candidate's timeout allowed only for its own disk, so each new term needed another sync of the slow voter. Sending the voter's latency would have needed a message that precedes its sync. Instead the candidate keeps
+counting the votes of its term during the next pre-vote, which the slow voter answers only after its vote. That needs no timeout, and one term. With syncs of 1.2 s, three shards had a leader after 5 s in place of 11 to 14 s, and no lookup
+took over 316 ms, since a follower now confirms reads with a leader whose first entry is not committed yet.
+
+At 30% loss, TCP stalls for seconds, and its connection closes after 700 ms, with the keys of the datagrams. Raft now sends each small message as three datagrams on such a link, and the keys outlive a connection that timed out.
+The two were not measured apart. A run with neither in effect failed 2,198 requests.
+
+## What remains
+
+- The copies of datagrams need the same verdict as a handover. With four busy processes on the nodes' four cores, the healthy nodes had faults too, and 245 requests failed.
+- Entries above 1,180 bytes, calls and reports still use TCP on a lossy link.
+- A repaired host cannot be declared healthy by a command, and an emptied one with a slow disk is tried again every 10 minutes.
+- A new leader serves writes after two commits of the slow voter, each of which can wait for an earlier sync. That is up to four syncs, against a goal of three.
