@@ -56,6 +56,37 @@ It leaves a leak if the writer dies between that rename and the update, which ta
 
 ## Memory
 
-The kernel forgets inodes only under memory pressure, so the daemon invalidates the oldest files. It cannot do that for directories, since `getcwd` fails in an invalidated one.
-The notification takes the directory's lock, so it needs its own thread. If the process is killed while that thread waits, nobody closes `/dev/fuse` until `umount -f`.
-`FUSE_NOTIFY_PRUNE` would avoid both, but Debian 12's kernel and libfuse lack it.
+The kernel forgets inodes only under memory pressure, so the daemon evicts the oldest names.
+
+| Way | Result |
+| --- | --- |
+| Invalidate each name | It takes the directory's lock, and so alternates with the lookups: 14,000 `stat`/s instead of 50,000 in one large directory, and the evictions fall behind. `getcwd` fails in an invalidated directory. If the process is killed while its thread waits for the lock, nobody closes `/dev/fuse` (from reading, not reproduced) |
+| Invalidate whole directories, or remount | The first has the `getcwd` problem, and the second needs root |
+| **`FUSE_NOTIFY_PRUNE`** | No lock, and it spares names in use. Chosen from Linux 6.18 on, with the first way for older kernels |
+
+The older way was tested only by forcing it on a new kernel. An eviction also makes the kernel discard the attributes of a listing in progress. With a batch every 300 ms instead of 50 ms,
+`ls -lU` of 1M entries took 18 s instead of 20, and 16 without any eviction.
+
+## Speed
+
+All on 3 cores of an overloaded host, which also ran the cluster and the load.
+
+| Step | `stat`/s from 64 processes |
+| --- | --- |
+| First version | 2,100 |
+| `FUSE_PARALLEL_DIROPS` added to the reply to `FUSE_INIT`. libfuse 3.14 accepts the option and drops it | 37,000 to 43,000 |
+| Other threads write bursts of replies. Waking the caller was 7 of the loop's 15 µs | 47,000 to 55,000 |
+
+The wrong guess was eviction. A short run had reached 35,000/s, but only because an earlier run had left its names in the kernel, and revalidation takes no lock.
+The loop now needs 11 to 12 µs for a lookup on that host, so one mount stays below the target of 100,000/s there. On 11 cores that other jobs were using, the rate was lower: about 35,000/s.
+The next step would be several loops, or FUSE over io_uring.
+
+`ls -lU` cannot be both fast and linearizable: it calls `stat` for one name after the other, and each answer must come from a read that starts after its call. So the default makes 2,500 round trips
+a second, and only `--file-ttl` uses the listing's attributes. The target of 5 s for 1M entries is missed either way; on that host tmpfs missed it too.
+
+Creates in one directory are slower than `ceph-fuse`'s. The kernel holds the directory's lock during each, and ours is durable and exclusive when it returns.
+
+## Open
+
+- Two hosts that overwrite one file at once give the loser `ESTALE`. For a draft that uses none of the former bytes, letting the last close win would also be correct, and kinder to ranks that all save one file.
+- The mount is not a feature of the combination simulator. Its own simulation tests have pauses and lost replies.

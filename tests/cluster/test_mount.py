@@ -397,8 +397,8 @@ def test_eviction_bounds_the_memory_and_spares_a_working_directory(create_mount,
         with os.scandir(mount) as entries:
             for index, entry in enumerate(entries):
                 entry.stat()
-                if index % 2000 == 0:
-                    time.sleep(0.06)  # The interval of evictions.
+                if index % 10_000 == 0:
+                    time.sleep(0.3)  # The interval of evictions.
         assert get_peak_memory_bytes(mount) - former_bytes < 25 << 20  # All names take 45 MB.
         assert shell.communicate("\n", timeout=60)[0] == f"{mount / 'work'}\n"
 

@@ -12,8 +12,8 @@
 namespace ridgeway::mount {
 namespace {
 
-// Each batch of names waits once for the lookups in its directories, and makes later ones wait.
-constexpr Duration kBatchInterval = 50ms;
+// An eviction makes the kernel distrust the attributes of all lookups and listings in progress.
+constexpr Duration kBatchInterval = 300ms;
 
 // FUSE_NOTIFY_PRUNE of Linux 6.18, which Debian 12's libfuse lacks. It drops the names of unused
 // inodes, takes no directory's lock, and leaves a name that is in use as it is.
