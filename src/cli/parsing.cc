@@ -10,6 +10,8 @@
 #include <optional>
 
 #include "base/errors.h"
+#include "base/path.h"
+#include "client/scans/list_filters.h"
 
 namespace ridgeway {
 namespace {
@@ -82,6 +84,15 @@ Result<double> ParseNumber(const std::string& text, double minimum, double maxim
   if (absl::SimpleAtod(text, &value) && value >= minimum && value <= maximum) return value;
   return MakeArgumentError("value {} is not a number from {} to {}", QuoteExcerpt(text), minimum,
                            maximum);
+}
+
+Status ParsePart(std::string_view text, ListPart& part) {
+  const size_t slash = text.find('/');
+  if (slash == text.npos) return MakeArgumentError("{} is not INDEX/COUNT", QuoteExcerpt(text));
+  RIDGEWAY_ASSIGN_OR_RETURN(index, ParseInteger<uint32_t>("INDEX", text.substr(0, slash)));
+  RIDGEWAY_ASSIGN_OR_RETURN(count, ParseInteger<uint32_t>("COUNT", text.substr(slash + 1)));
+  part = {index, count};
+  return GetListedHashes(part, /*name_prefix=*/"").status();
 }
 
 }  // namespace ridgeway

@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "ridgeway/operations.h"
 #include "ridgeway/status.h"
 
 // Numbers as users type them, in arguments and in files. Each failure is invalid_argument.
@@ -17,5 +18,8 @@ template <typename Integer>
 Result<Integer> ParseInteger(std::string_view field_name, std::string_view text);
 
 Result<double> ParseNumber(const std::string& text, double minimum, double maximum);
+
+// Accepts INDEX/COUNT.
+Status ParsePart(std::string_view text, ListPart& part);
 
 }  // namespace ridgeway

@@ -15,8 +15,13 @@ inline constexpr std::string_view kBackupMagic = "RWBACKUP";
 inline constexpr uint32_t kBackupFormatVersion = 2;
 // Only a file with a kAttributes record has it, so that release 0.2.0 can restore any other.
 inline constexpr uint32_t kBackupFormatVersionWithAttributes = 3;
+// The manifest of a backup in parts is a backup file with kParts, and without entries.
+inline constexpr uint32_t kBackupFormatVersionWithParts = 4;
+inline constexpr std::string_view kManifestFileName = "manifest";
 inline constexpr uint32_t kBackupFormatVersionWithoutMetadata = 1;
 inline constexpr size_t kMaxBackupBlockBytes = 4 << 20;
+// Digests and object ids make up most of the input, and a higher level gains little on them.
+inline constexpr int kBackupCompressionLevel = 1;
 
 enum class BackupRecordKind : uint8_t {
   kParent = 0,      // The absolute path of the directory that holds the entries that follow.
@@ -25,6 +30,7 @@ enum class BackupRecordKind : uint8_t {
   kMetadata = 3,    // A pb::BackupMetadata. The first record, and no other.
   kQuota = 4,       // A pb::Quota with the path and the limits.
   kAttributes = 5,  // The attribute block of the kDirectory or kFile that follows it.
+  kParts = 6,       // A pb::BackupPartList.
 };
 
 }  // namespace ridgeway

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <filesystem>
 
 #include "base/attribute_block.h"
 #include "base/check.h"
@@ -16,33 +17,65 @@
 namespace ridgeway {
 
 BackupReader::BackupReader(std::string path)
-    : path_(std::move(path)), decompressor_(ZSTD_createDCtx(), ZSTD_freeDCtx) {
+    : path_(std::move(path)), file_path_(path_), decompressor_(ZSTD_createDCtx(), ZSTD_freeDCtx) {
   RIDGEWAY_CHECK(decompressor_ != nullptr);
 }
 
 Result<std::unique_ptr<BackupReader>> BackupReader::Open(std::string path) {
   std::unique_ptr<BackupReader> reader(new BackupReader(std::move(path)));
-  RIDGEWAY_RETURN_IF_ERROR(reader->OpenFile());
+  std::error_code error;
+  const bool is_directory = std::filesystem::is_directory(reader->path_, error);
+  if (is_directory) reader->file_path_ = fmt::format("{}/{}", reader->path_, kManifestFileName);
+  const Status status = reader->OpenFile();
+  if (is_directory && status.code() == ErrorCode::kNotFound) {
+    return MakeArgumentError(
+        "{} is not a regular file, and has no manifest as a complete backup in parts does",
+        QuoteText(reader->path_));
+  }
+  RIDGEWAY_RETURN_IF_ERROR(status);
   RIDGEWAY_RETURN_IF_ERROR(reader->ReadHeader());
-  return reader;
+  if (!is_directory) return reader;
+  RIDGEWAY_RETURN_IF_ERROR(reader->LoadParts());
+  return reader->Reopen();
 }
 
-Result<std::unique_ptr<BackupReader>> BackupReader::Reopen() const {
+Result<std::unique_ptr<BackupReader>> BackupReader::Reopen(const BackupSelection& selection) const {
   std::unique_ptr<BackupReader> reader(new BackupReader(path_));
+  reader->file_path_ = file_path_;
   reader->file_ = file_;
+  reader->parts_ = parts_;
+  if (parts_) reader->SelectFrames(selection);
   reader->attributes_ = attributes_;
   RIDGEWAY_RETURN_IF_ERROR(reader->ReadHeader());
   return reader;
 }
 
+Status BackupReader::LoadParts() {
+  RIDGEWAY_ASSIGN_OR_RETURN(record, ReadRecord());
+  const auto has_valid_name = [](const pb::BackupPartList::Part& part) {
+    return part.file_name().find('/') == std::string::npos;
+  };
+  if (record || part_list_.parts().empty() ||
+      !std::ranges::all_of(part_list_.parts(), has_valid_name))
+    return MakeDamageError("its manifest is malformed");
+  RIDGEWAY_ASSIGN_OR_RETURN(parts, BackupParts::Load(path_, std::move(part_list_)));
+  parts_ = std::move(parts);
+  return Status();
+}
+
+void BackupReader::SelectFrames(const BackupSelection& selection) {
+  frames_ = parts_->SelectFrames(selection);
+  for (const BackupParts::Frame& frame : frames_) frame_bytes_ += frame.frame->size_bytes();
+}
+
 Status BackupReader::OpenFile() {
   // Without O_NONBLOCK, opening a named pipe would wait for a writer.
-  Descriptor file(open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  Descriptor file(open(file_path_.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   if (!file.IsOpen() || fstat(file.get(), &attributes_) != 0) {
-    return MakeFileError("open", path_, errno);
+    return MakeFileError("open", file_path_, errno);
   }
   if (!S_ISREG(attributes_.st_mode)) {
-    return MakeArgumentError("{} is not a regular file", QuoteText(path_));
+    return MakeArgumentError("{} is not a regular file", QuoteText(file_path_));
   }
   file_ = std::make_shared<Descriptor>(std::move(file));
   return Status();
@@ -58,6 +91,16 @@ Status BackupReader::ReadHeader() {
   const auto version = header.ReadFixed<uint32_t>();
   if (!header.ok()) return MakeDamageError("it is truncated");
   input_.pos = input_.size - header.remaining().size();
+  if (file_path_ != path_) {
+    RIDGEWAY_RETURN_IF_ERROR(
+        CheckFormatVersion(file_path_, version, kBackupFormatVersionWithParts));
+    return ReadMetadata();
+  }
+  if (version == kBackupFormatVersionWithParts) {
+    return Status(ErrorCode::kVersionMismatch,
+                  fmt::format("{} is the manifest of a backup in parts; pass its directory",
+                              QuoteText(path_)));
+  }
   if (version == kBackupFormatVersionWithoutMetadata) return Status();
   if (version != kBackupFormatVersion) {
     RIDGEWAY_RETURN_IF_ERROR(
@@ -99,6 +142,11 @@ Result<std::optional<EntryRecord>> BackupReader::DecodeNextEntry() {
     if (kind == BackupRecordKind::kQuota) {
       RIDGEWAY_RETURN_IF_ERROR(DecodeQuotaRecord());
       continue;
+    }
+    if (kind == BackupRecordKind::kParts && file_path_ != path_) {
+      const std::string_view bytes = records_.ReadBytes();
+      if (part_list_.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) continue;
+      return MakeDamageError("its list of parts is malformed");
     }
     parent_path_ = records_.ReadBytes();
     if (kind != BackupRecordKind::kParent || !IsCanonicalPath(parent_path_)) {
@@ -146,7 +194,20 @@ Status BackupReader::DecodeQuotaRecord() {
   return is_valid ? Status() : MakeDamageError("a quota is malformed");
 }
 
+Status BackupReader::ReadPartBlock() {
+  is_at_end_ = *next_frame_index_ == frames_.size();
+  if (is_at_end_) return Status();
+  const BackupParts::Frame& frame = frames_[(*next_frame_index_)++];
+  RIDGEWAY_ASSIGN_OR_RETURN(block, parts_->ReadFrame(frame));
+  consumed_frame_bytes_ += frame.frame->size_bytes();
+  block_ = std::move(block);
+  records_ = ByteReader(block_);
+  parent_path_.clear();
+  return Status();
+}
+
 Status BackupReader::ReadBlock() {
+  if (next_frame_index_) return ReadPartBlock();
   uint32_t length = 0;
   RIDGEWAY_ASSIGN_OR_RETURN(length_bytes, Decompress(&length, sizeof(length)));
   if (length_bytes != sizeof(length)) return MakeDamageError("its last block is missing");
@@ -161,10 +222,12 @@ Status BackupReader::ReadBlock() {
 
 // Reading to the end of the frame verifies its checksum.
 Status BackupReader::CheckEnd() {
-  is_at_end_ = true;
+  is_at_end_ = parts_ == nullptr;
+  next_frame_index_ = 0;
   char byte = 0;
   RIDGEWAY_ASSIGN_OR_RETURN(extra_bytes, Decompress(&byte, 1));
-  if (extra_bytes == 0 && input_.pos == input_.size && offset_ == size_bytes()) return Status();
+  if (extra_bytes == 0 && input_.pos == input_.size && std::cmp_equal(offset_, attributes_.st_size))
+    return Status();
   return MakeDamageError("data follows its last block");
 }
 

@@ -7,8 +7,10 @@
 #include <string>
 #include <string_view>
 
-#include "base/descriptor.h"
+#include "cli/backup/pending_file.h"
+#include "cli/backup/record_encoder.h"
 #include "protocol/backup.pb.h"
+#include "protocol/backup_parts.pb.h"
 #include "protocol/quota.pb.h"
 #include "ridgeway/entry.h"
 #include "ridgeway/status.h"
@@ -21,9 +23,6 @@ class BackupWriter {
  public:
   static Result<std::unique_ptr<BackupWriter>> Create(std::string path);
 
-  // Removes the temporary file unless it was published.
-  ~BackupWriter();
-
   // Must be called once, before AddEntry.
   Status AddMetadata(const pb::BackupMetadata& metadata);
 
@@ -32,28 +31,26 @@ class BackupWriter {
   // A directory must be added before its children.
   Status AddEntry(std::string_view parent_path, std::string_view name, const Entry& entry);
 
+  // Makes the file a manifest.
+  Status AddParts(const pb::BackupPartList& parts);
+
   // Ends the file, syncs it, and durably renames it to its final path.
   Status Publish();
 
-  uint64_t size_bytes() const { return size_bytes_; }
+  uint64_t size_bytes() const { return file_->size_bytes(); }
 
  private:
-  explicit BackupWriter(std::string path);
+  explicit BackupWriter(std::unique_ptr<PendingFile> file);
 
-  Status Open();
+  Status WriteBlockIfFull();
   Status WriteBlock();
   Status Compress(std::string_view bytes, ZSTD_EndDirective directive);
-  Status WriteBytes(std::string_view bytes);
 
-  const std::string path_;
-  std::string temporary_path_;  // Empty while the file has no name.
-  Descriptor file_;
+  const std::unique_ptr<PendingFile> file_;
   std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor_;
-  std::string parent_path_;
-  std::string block_;
+  RecordEncoder encoder_;
   std::string compressed_;
-  uint64_t size_bytes_ = 0;
-  bool has_attributes_ = false;
+  uint32_t format_version_ = kBackupFormatVersion;
 };
 
 }  // namespace ridgeway

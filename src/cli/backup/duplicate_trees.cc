@@ -50,6 +50,7 @@ Result<RestoredLocations> ReadOriginalOwners(const BackupReader& backup, const R
 // Observes the paths of `locations`, and returns those locations that the cluster has at another
 // path. The files of `original_owners` and `skipped_trees` do not count, since the backup has them.
 Result<MovedLocations> FindMovedLocations(Session& session, RestoredLocations& locations,
+                                          const std::string& destination,
                                           const RestoredLocations& original_owners,
                                           const TrashedTreeKeys& skipped_trees) {
   MovedLocations moved;
@@ -68,7 +69,8 @@ Result<MovedLocations> FindMovedLocations(Session& session, RestoredLocations& l
     }
     return Status();
   };
-  RIDGEWAY_RETURN_IF_ERROR(WalkNamespace(session, skipped_trees, visit_entry));
+  RIDGEWAY_RETURN_IF_ERROR(
+      WalkNamespace(session, locations, destination, skipped_trees, visit_entry));
   return moved;
 }
 
@@ -120,8 +122,8 @@ Status ExcludeDuplicates(Session& session, const BackupReader& backup, bool keep
   if (locations.empty()) return Status();
   locations.Sort();
   RIDGEWAY_ASSIGN_OR_RETURN(original_owners, ReadOriginalOwners(backup, scope, locations));
-  RIDGEWAY_ASSIGN_OR_RETURN(
-      moved, FindMovedLocations(session, locations, original_owners, source->skipped_trees()));
+  RIDGEWAY_ASSIGN_OR_RETURN(moved, FindMovedLocations(session, locations, scope.destination,
+                                                      original_owners, source->skipped_trees()));
   if (moved.directory_indexes.empty()) return Status();
 
   std::map<std::string, Location> moved_location_by_tree_id;

@@ -20,7 +20,7 @@ namespace ridgeway {
 namespace {
 
 Result<RestoreScope> ParseScope(const RestoreRequest& request) {
-  if (!request.path) return RestoreScope();
+  if (!request.path) return RestoreScope{.selection = request.step.GetSelection()};
   RIDGEWAY_ASSIGN_OR_RETURN(path, NormalizePath(*request.path));
   RIDGEWAY_ASSIGN_OR_RETURN(
       destination, NormalizePath(request.destination.value_or(std::string(GetOriginalPath(path)))));
@@ -32,7 +32,7 @@ Result<RestoreScope> ParseScope(const RestoreRequest& request) {
                             HasDirectorySuffix(request.destination.value_or(*request.path))};
 }
 
-// Reads the whole file.
+// Reads all of `source`.
 Result<EntryCounts> VerifyBackup(RestoreSource& source, const RestoreScope& scope,
                                  absl::FunctionRef<Status(const EntryRecord&)> visit_record) {
   ProgressBar progress("verify", source.size_bytes());
@@ -55,8 +55,20 @@ Result<EntryCounts> VerifyBackup(RestoreSource& source, const RestoreScope& scop
     progress.AddEntries(1);
     progress.SetCompletedBytes(source.consumed_bytes());
   }
-  if (IsRootPath(scope.path) || counts.file_count + counts.directory_count > 0) return counts;
-  const std::string& trashed_path = source.trashed_scope_path();
+  return counts;
+}
+
+// `source` has returned no record.
+Status MakeMissingEntryError(const BackupReader& backup, const RestoreScope& scope,
+                             const RestoreSource& source) {
+  std::string trashed_path = source.trashed_scope_path();
+  if (backup.parts() != nullptr && !IsTrashPath(scope.path)) {
+    const RestoreScope trash_scope{.path = scope.path,
+                                   .selection = {.has_directories = false, .has_files = false}};
+    RIDGEWAY_ASSIGN_OR_RETURN(trash, RestoreSource::Open(backup, trash_scope));
+    RIDGEWAY_RETURN_IF_ERROR(trash->ReadRecord().status());
+    trashed_path = trash->trashed_scope_path();
+  }
   return Status(ErrorCode::kNotFound,
                 fmt::format("the backup has no entry {}{}", QuoteText(scope.path),
                             trashed_path.empty()
@@ -85,6 +97,8 @@ Result<VerifiedBackup> VerifyAndSearch(const BackupReader& backup, const Restore
     };
     RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
     RIDGEWAY_ASSIGN_OR_RETURN(counts, VerifyBackup(*source, scope, visit));
+    if (!IsRootPath(scope.path) && counts.file_count + counts.directory_count == 0)
+      return MakeMissingEntryError(backup, scope, *source);
     verified = {std::move(source), counts};
     return {};
   };
@@ -163,8 +177,9 @@ Status RestoreSeals(Session& session, const std::vector<std::string>& paths, boo
 }
 
 Status CreateEntries(Session& session, const BackupReader& backup, const RestoreScope& scope,
-                     TrashStaging& trash, RestoredLocations& locations, ImportOptions options,
-                     RestoreGuard& guard) {
+                     TrashStaging& trash, RestoredLocations& locations,
+                     const RestoreRequest& request, RestoreGuard& guard) {
+  ImportOptions options = request.import;
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
   options.check_before_batch = [&] { return guard.CheckBeforeCreates(); };
@@ -183,6 +198,7 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
     RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, missing_entries, options));
     if (summary.has_stopped_early) return summary.status;
     if (skipped_entry_status.ok()) skipped_entry_status = summary.status;
+    if (!request.step.is_last()) return Status();
     // With --to /, the root takes the place of a directory that may be sealed.
     std::ranges::remove_copy(summary.sealed_paths, std::back_inserter(sealed_paths), "/");
     std::vector<pb::Quota> quotas;
@@ -195,7 +211,10 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
     PrintMessage(status.ToString());
     return Status();
   };
-  RIDGEWAY_RETURN_IF_ERROR(import_scope({.path = scope.path, .destination = scope.destination}));
+  BackupSelection live_selection = scope.selection;
+  live_selection.has_trash = IsTrashPath(scope.path);
+  RIDGEWAY_RETURN_IF_ERROR(import_scope(
+      {.path = scope.path, .destination = scope.destination, .selection = live_selection}));
   const Status trash_status = trash.RestoreTrees(session, [&](std::set<std::string> ids) {
     return import_scope(
         {.trash_staging_path = scope.trash_staging_path, .selected_tree_ids = std::move(ids)});
@@ -214,69 +233,103 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
   return skipped_entry_status;
 }
 
-Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backup,
-                                     const pb::BackupMetadata& metadata,
-                                     const RestoreRequest& request, RestoreScope scope) {
-  const bool is_whole_backup = !request.path;
-  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
-  if (!request.merge) RIDGEWAY_RETURN_IF_ERROR(CheckDestinationIsEmpty(*client, scope.destination));
-  RIDGEWAY_ASSIGN_OR_RETURN(cluster, session.GetClusterStatus());
-  const bool is_same_cluster = cluster.cluster_id() == metadata.cluster_id();
-  // The backup's own cluster has restored or purged the trees that its trash now lacks.
-  if (is_whole_backup && !is_same_cluster) {
-    RIDGEWAY_RETURN_IF_ERROR(IncludeTrash(*client, metadata, scope));
-  }
-  RestoreGuard guard(session, metadata, is_same_cluster, request.accepts_freed_data);
-  RIDGEWAY_RETURN_IF_ERROR(guard.CheckBackupIsRestorable());
-  RIDGEWAY_RETURN_IF_ERROR(guard.ObserveQueues(/*restores_settings=*/is_whole_backup));
+// What a restore knows of the owners of its locations before its first create.
+struct OwnerComparison {
+  VerifiedBackup verified;
   RestoredLocations locations;
+  bool expects_sharing = false;  // See RestoreGuard::RunUnderSuspension.
+};
+
+// Verifies the backup, and refuses a restore that would give a location a second owner.
+Status CompareOwners(Session& session, const BackupReader& backup, const RestoreRequest& request,
+                     const RestoreGuard& guard, bool has_foreign_owners, RestoreScope& scope,
+                     OwnerComparison& comparison) {
+  RestoredLocations& locations = comparison.locations;
   // --to asks for a copy, wherever the originals are now.
-  if (!guard.may_deliver() && request.merge && scope.destination == GetOriginalPath(scope.path)) {
+  if (has_foreign_owners && !guard.may_deliver() && request.merge &&
+      scope.destination == GetOriginalPath(scope.path)) {
     RIDGEWAY_RETURN_IF_ERROR(
         ExcludeDuplicates(session, backup, request.import.keep_going, scope, locations));
   }
-
+  const bool compares = has_foreign_owners && guard.may_deliver();
   const auto add_file = [&](const EntryRecord& record) {
-    if (guard.may_deliver()) locations.AddFile(record);
+    if (compares) locations.AddFile(record);
     return Status();
   };
-  RIDGEWAY_ASSIGN_OR_RETURN(verified,
-                            VerifyAndSearch(backup, scope, guard.may_deliver(), add_file));
+  RIDGEWAY_ASSIGN_OR_RETURN(verified, VerifyAndSearch(backup, scope, compares, add_file));
   locations.Sort();
-  if (!is_whole_backup && !request.accepts_freed_data) {
+  if (request.path && !request.accepts_freed_data) {
     RIDGEWAY_RETURN_IF_ERROR(
         CheckNoLocationIsShared(verified.shared,
                                 "restore one of them with --path, or all after 'ridgeway garbage "
                                 "disable', once the queue is empty"));
   }
-  bool adds_owners = !verified.shared.empty();
-  if (guard.may_deliver()) {
+  comparison.expects_sharing = !has_foreign_owners || !verified.shared.empty();
+  if (compares) {
     RIDGEWAY_ASSIGN_OR_RETURN(
-        has_restored_owner, locations.ObserveNamespace(session, verified.source->skipped_trees()));
-    adds_owners |= has_restored_owner;
+        has_restored_owner,
+        locations.ObserveNamespace(session, scope.destination, verified.source->skipped_trees()));
+    comparison.expects_sharing |= has_restored_owner;
   }
+  comparison.verified = std::move(verified);
+  return Status();
+}
+
+Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backup,
+                                     const pb::BackupMetadata& metadata,
+                                     const RestoreRequest& request, RestoreScope scope) {
+  const RestoreStep& step = request.step;
+  const bool has_steps = step.kind != RestoreStep::Kind::kAll;
+  const bool is_whole_backup = !request.path;
+  const bool completes_cluster = is_whole_backup && step.is_last();
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  if (!request.merge && step.is_first())
+    RIDGEWAY_RETURN_IF_ERROR(CheckDestinationIsEmpty(*client, scope.destination));
+  RIDGEWAY_ASSIGN_OR_RETURN(cluster, session.GetClusterStatus());
+  const bool is_same_cluster = cluster.cluster_id() == metadata.cluster_id();
+  // The backup's own cluster has restored or purged the trees that its trash now lacks.
+  if (completes_cluster && !is_same_cluster)
+    RIDGEWAY_RETURN_IF_ERROR(IncludeTrash(*client, metadata, scope));
+  RestoreGuard guard(session, metadata, is_same_cluster, request.accepts_freed_data);
+  RIDGEWAY_RETURN_IF_ERROR(guard.CheckBackupIsRestorable());
+  RIDGEWAY_RETURN_IF_ERROR(guard.ObserveQueues(/*restores_settings=*/completes_cluster));
+  if (has_steps && (is_same_cluster || (!step.is_last() && guard.may_deliver()))) {
+    return MakeArgumentError(
+        "--step needs a new cluster, whose garbage queue is off; its last step enables that");
+  }
+  if (has_steps)
+    RIDGEWAY_RETURN_IF_ERROR(CheckEarlierSteps(*client, backup.parts()->backup_id(), step));
+  // A list of the restored locations would take memory for each, and find nothing in a new cluster.
+  const bool is_new_cluster = has_steps || (is_whole_backup && !is_same_cluster && !request.merge &&
+                                            scope.completed_trees.empty() && !guard.has_backlog());
+  OwnerComparison comparison;
+  RIDGEWAY_RETURN_IF_ERROR(CompareOwners(session, backup, request, guard,
+                                         /*has_foreign_owners=*/!is_new_cluster, scope,
+                                         comparison));
+  const RestoreSource& source = *comparison.verified.source;
+  RestoredLocations& locations = comparison.locations;
 
   const auto restore_entries = [&]() -> Status {
     RIDGEWAY_RETURN_IF_ERROR(RecordRestoreEvent(session, backup.path(), scope));
-    if (is_whole_backup) {
+    if (is_whole_backup && step.is_first())
       RIDGEWAY_RETURN_IF_ERROR(RestoreClusterMetadata(session, metadata));
-      RIDGEWAY_RETURN_IF_ERROR(guard.RestoreSettings());
-    }
-    TrashStaging trash(scope.trash_staging_path, verified.source->GetStagedTrees(),
-                       verified.source->skipped_trees());
-    return AddContext("the restore is incomplete", CreateEntries(session, backup, scope, trash,
-                                                                 locations, request.import, guard));
+    if (completes_cluster) RIDGEWAY_RETURN_IF_ERROR(guard.RestoreSettings());
+    TrashStaging trash(scope.trash_staging_path, source.GetStagedTrees(), source.skipped_trees());
+    return AddContext("the restore is incomplete",
+                      CreateEntries(session, backup, scope, trash, locations, request, guard));
   };
-  const std::string restore_name =
-      scope.destination == scope.path ? scope.path : scope.path + '\0' + scope.destination;
+  std::string restore_name = scope.path;
+  if (scope.destination != scope.path) restore_name += '\0' + scope.destination;
+  if (step.kind == RestoreStep::Kind::kFiles)
+    restore_name += fmt::format("/{}/{}", step.share.index, step.share.count);
+  const auto is_restored = [&](const Location& location) { return locations.IsRestored(location); };
   RIDGEWAY_RETURN_IF_ERROR(guard.RunUnderSuspension(
-      restore_name, adds_owners,
-      [&](const Location& location) { return locations.IsRestored(location); },
+      restore_name, comparison.expects_sharing, {is_restored, locations.MakeFilter()},
       [&](const Location& location) { return locations.IsCreated(location); }, restore_entries));
-  if (is_whole_backup && !is_same_cluster) {
+  if (completes_cluster && !is_same_cluster)
     RIDGEWAY_RETURN_IF_ERROR(CompleteRestore(session, metadata));
-  }
-  return verified.counts;
+  if (has_steps) RIDGEWAY_RETURN_IF_ERROR(RecordStep(*client, backup.parts()->backup_id(), step));
+  return comparison.verified.counts;
 }
 
 }  // namespace
@@ -284,6 +337,9 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
 Result<EntryCounts> RestoreBackup(Session& session, const BackupReader& backup,
                                   const RestoreRequest& request) {
   RIDGEWAY_ASSIGN_OR_RETURN(scope, ParseScope(request));
+  if (request.step.kind != RestoreStep::Kind::kAll && backup.parts() == nullptr)
+    return MakeArgumentError("--step needs a backup in parts, and {} is a file",
+                             QuoteText(backup.path()));
   const pb::BackupMetadata metadata = backup.metadata().value_or(pb::BackupMetadata());
   const bool is_whole_backup = !request.path;
   if (is_whole_backup && !backup.metadata()) {

@@ -19,7 +19,11 @@ std::string_view GetStagedTreeId(std::string_view path, std::string_view staging
 
 Result<std::unique_ptr<RestoreSource>> RestoreSource::Open(const BackupReader& backup,
                                                            const RestoreScope& scope) {
-  RIDGEWAY_ASSIGN_OR_RETURN(reader, backup.Reopen());
+  BackupSelection selection = scope.selection;
+  // Without a live entry to restore, the source reads the trash, whatever its path.
+  if (!scope.selected_tree_ids.empty()) selection.has_directories = selection.has_files = false;
+  if (selection.has_directories || selection.has_files) selection.path = scope.path;
+  RIDGEWAY_ASSIGN_OR_RETURN(reader, backup.Reopen(selection));
   return std::unique_ptr<RestoreSource>(new RestoreSource(std::move(reader), scope));
 }
 

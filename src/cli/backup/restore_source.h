@@ -26,6 +26,8 @@ struct RestoreScope {
   TrashedTreeKeys completed_trees;
   // If not empty, the scope has only the trees with these ids, and no live entry.
   std::set<std::string> selected_tree_ids;
+
+  BackupSelection selection;  // Of a backup in parts. Its path is ignored.
 };
 
 struct StagedTree : TrashedTree {

@@ -33,7 +33,8 @@ uint64_t HashAttributes(uint64_t size, std::optional<int64_t> mtime_ns,
 }  // namespace
 
 Status WalkNamespace(
-    Session& session, const TrashedTreeKeys& trashed_trees,
+    Session& session, const RestoredLocations& locations, const std::string& destination,
+    const TrashedTreeKeys& trashed_trees,
     absl::FunctionRef<Status(std::string_view path, const Entry&, bool is_in_tree)> visit) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   RIDGEWAY_ASSIGN_OR_RETURN(trees, client->ListTrash());
@@ -42,11 +43,16 @@ Status WalkNamespace(
     if (trashed_trees.contains({tree.path, tree.removed_at_ns})) tree_ids.insert(tree.id);
   }
   RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
-  return WalkCut(*cut, [&](std::string_view directory, std::string_view name, const Entry& entry) {
+  const auto visit_entry = [&](std::string_view directory, std::string_view name,
+                               const Entry& entry) {
     const std::string path = JoinPath(directory, name);
     const std::optional<TrashPath> trashed = ParseTrashPath(path);
     return visit(path, entry, trashed && tree_ids.contains(FormatTrashId(trashed->id)));
-  });
+  };
+  pb::ScanFilter filter;
+  filter.set_location_filter(locations.MakeFilter());
+  filter.set_unfiltered_path(destination);
+  return WalkCut(*cut, visit_entry, std::move(filter));
 }
 
 void RestoredLocations::AddFile(const EntryRecord& record) {
@@ -61,6 +67,12 @@ void RestoredLocations::Sort() {
   std::ranges::sort(owners_);
   std::ranges::sort(path_hashes_);
   is_created_ = std::vector<std::atomic<bool>>(path_hashes_.size());
+}
+
+std::string RestoredLocations::MakeFilter() const {
+  LocationFilter filter(owners_.size());
+  for (const Owner& owner : owners_) filter.AddLocation({owner.server, owner.object});
+  return filter.bytes();
 }
 
 size_t RestoredLocations::FindFileIndex(uint64_t path_hash) const {
@@ -90,7 +102,7 @@ bool RestoredLocations::HasOwner(const Location& location,
   return false;
 }
 
-Result<bool> RestoredLocations::ObserveNamespace(Session& session,
+Result<bool> RestoredLocations::ObserveNamespace(Session& session, const std::string& destination,
                                                  const TrashedTreeKeys& restored_trees) {
   bool has_restored_owner = false;
   const auto observe_entry = [&](std::string_view path, const Entry& entry, bool is_restored) {
@@ -99,7 +111,8 @@ Result<bool> RestoredLocations::ObserveNamespace(Session& session,
     has_restored_owner = true;
     return Status();
   };
-  RIDGEWAY_RETURN_IF_ERROR(WalkNamespace(session, restored_trees, observe_entry));
+  RIDGEWAY_RETURN_IF_ERROR(
+      WalkNamespace(session, *this, destination, restored_trees, observe_entry));
   return has_restored_owner;
 }
 

@@ -14,9 +14,13 @@
 
 namespace ridgeway {
 
-// Visits each entry of a new cut with its path, and states whether it is in one of `trashed_trees`.
+class RestoredLocations;
+
+// Visits the entries of a new cut that are at or below `destination` or have one of `locations`,
+// and some others. Passes each path, and whether it is in one of `trashed_trees`.
 Status WalkNamespace(
-    Session& session, const TrashedTreeKeys& trashed_trees,
+    Session& session, const RestoredLocations& locations, const std::string& destination,
+    const TrashedTreeKeys& trashed_trees,
     absl::FunctionRef<Status(std::string_view path, const Entry&, bool is_in_tree)> visit);
 
 // The files with locations that a restore may create, at 9 bytes each and 24 for each location.
@@ -29,9 +33,13 @@ class RestoredLocations {
   // Call it after the last AddFile, and before the methods below.
   void Sort();
 
-  // Calls ObserveEntry for each entry of the cluster. Returns true, instead of failing, if another
+  // Returns a LocationFilter.
+  std::string MakeFilter() const;
+
+  // Calls ObserveEntry for the entries of the cluster. Returns true, instead of failing, if another
   // owner is in one of `restored_trees`, since the backup then has both files.
-  Result<bool> ObserveNamespace(Session& session, const TrashedTreeKeys& restored_trees);
+  Result<bool> ObserveNamespace(Session& session, const std::string& destination,
+                                const TrashedTreeKeys& restored_trees);
 
   // Notes that `path` exists.
   void ObservePath(std::string_view path, const Entry& entry);

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/feature_version.h"
 #include "base/injected_bug.h"
 #include "base/path.h"
+#include "cli/backup/backup_directory.h"
 #include "cli/backup/backup_quotas.h"
 #include "cli/backup/backup_reader.h"
 #include "cli/backup/backup_writer.h"
@@ -20,13 +22,20 @@
 #include "cli/revocation_check.h"
 #include "cli/wait.h"
 #include "protocol/frame.h"
+#include "shard/cut/scan_cuts.h"
 
 namespace ridgeway {
 namespace {
 
+constexpr unsigned kMaxDefaultThreadCount = 16;
+constexpr Duration kJoinTimeout = 60s;
+
 struct BackupArguments {
   std::string file_path;
   bool skips_unavailable = false;
+  bool writes_parts = false;
+  bool joins = false;
+  std::optional<uint32_t> thread_count;
   RestoreRequest restore;
 };
 
@@ -108,53 +117,98 @@ Status CheckNoShardIsDropped(const std::string& file_path, const pb::BackupMetad
                             fmt::join(metadata.skipped_shards(), ", "), QuoteText(file_path)));
 }
 
-Status WriteBackup(Session& session, const BackupArguments& arguments) {
-  RIDGEWAY_ASSIGN_OR_RETURN(writer, BackupWriter::Create(arguments.file_path));
-  ProgressBar progress("backup", 0);
+// Begins the cut, and gives `writer` the metadata and the quotas.
+Result<std::unique_ptr<ClusterCut>> BeginBackup(Session& session, const BackupArguments& arguments,
+                                                BackupWriter& writer,
+                                                pb::BackupMetadata& metadata) {
   // Without the controller, this takes longer than an unused cut stays pinned.
   RIDGEWAY_ASSIGN_OR_RETURN(security, FetchNewestSecurityState(session));
   pb::GarbagePositions garbage_positions;
   RIDGEWAY_ASSIGN_OR_RETURN(
       cut, BeginCutAfterPositions(session, arguments.skips_unavailable, garbage_positions));
-  pb::BackupMetadata metadata = CollectClusterMetadata(security, *cut);
-  RIDGEWAY_RETURN_IF_ERROR(CheckNoShardIsDropped(arguments.file_path, metadata));
+  metadata = CollectClusterMetadata(security, *cut);
   *metadata.mutable_garbage() = std::move(garbage_positions);
-  RIDGEWAY_RETURN_IF_ERROR(writer->AddMetadata(metadata));
-  RIDGEWAY_RETURN_IF_ERROR(WriteQuotas(*cut, *writer));
+  RIDGEWAY_RETURN_IF_ERROR(writer.AddMetadata(metadata));
+  RIDGEWAY_RETURN_IF_ERROR(WriteQuotas(*cut, writer));
+  return std::move(cut);
+}
+
+Result<BackupSummary> WriteBackupFile(Session& session, const BackupArguments& arguments) {
+  RIDGEWAY_ASSIGN_OR_RETURN(writer, BackupWriter::Create(arguments.file_path));
+  ProgressBar progress("backup", 0);
+  pb::BackupMetadata metadata;
+  RIDGEWAY_ASSIGN_OR_RETURN(cut, BeginBackup(session, arguments, *writer, metadata));
+  RIDGEWAY_RETURN_IF_ERROR(CheckNoShardIsDropped(arguments.file_path, metadata));
   EntryCounts counts;
-  uint64_t long_path_count = 0;
   RIDGEWAY_RETURN_IF_ERROR(WalkAvailableShards(
       *cut, metadata, [&](std::string_view directory, std::string_view name, const Entry& entry) {
-        counts.AddEntry(entry.type, IsTrashPath(directory));
+        counts.AddChild(directory, name, entry.type);
         progress.AddEntries(1);
-        if (directory.size() + 1 + name.size() > kMaxScanPathBytes) ++long_path_count;
         return writer->AddEntry(directory, name, entry);
       }));
   cut.reset();
   RIDGEWAY_RETURN_IF_ERROR(writer->Publish());
-  if (long_path_count > 0) {
-    PrintMessage(fmt::format(
-        "warning: directory renames have made {} paths longer than {} bytes; restore cannot create "
-        "them, so rename their directories and take another backup",
-        long_path_count, kMaxScanPathBytes));
-  }
-  return PrintSummary(session, "backed up", counts, writer->size_bytes(),
-                      progress.GetElapsedSeconds());
+  return BackupSummary{counts, writer->size_bytes()};
+}
+
+Result<BackupSummary> WriteBackupParts(Session& session, const BackupArguments& arguments) {
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  const size_t thread_count =
+      arguments.thread_count.value_or(std::min(CountCores(), kMaxDefaultThreadCount));
+  if (arguments.joins)
+    return JoinBackup(config, arguments.file_path, thread_count, session.GetTimeout(kJoinTimeout));
+  RIDGEWAY_ASSIGN_OR_RETURN(cluster, session.GetClusterStatus());
+  RIDGEWAY_RETURN_IF_ERROR(
+      CheckFeatureVersion(cluster.feature_version(), kScanCutFeatureVersion, "a backup in parts"));
+  RIDGEWAY_ASSIGN_OR_RETURN(directory, BackupDirectory::Create(arguments.file_path));
+  pb::BackupMetadata metadata;
+  RIDGEWAY_ASSIGN_OR_RETURN(cut, BeginBackup(session, arguments, directory->manifest(), metadata));
+  return directory->WriteParts(config, *cut, thread_count);
 }
 
 Status RunBackup(Session& session, const BackupArguments& arguments) {
   if (arguments.file_path == "-") return session.ReportUsageError("backup needs a file name");
-  return RetryIfReplicasMove(session, [&] { return WriteBackup(session, arguments); });
+  const bool has_parts = arguments.writes_parts || arguments.joins;
+  if ((arguments.writes_parts && arguments.joins) || (has_parts && arguments.skips_unavailable))
+    return session.ReportUsageError("pass only one of --parts, --join and --skip-unavailable");
+  if (arguments.thread_count && !has_parts)
+    return session.ReportUsageError("--threads needs --parts or --join");
+  const TimePoint start_time = GetEnvironment().Now();
+  Result<BackupSummary> summary = BackupSummary();
+  RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(session, [&] {
+    return (summary = (has_parts ? WriteBackupParts : WriteBackupFile)(session, arguments))
+        .status();
+  }));
+  if (summary->counts.long_path_count > 0) {
+    PrintMessage(fmt::format(
+        "warning: directory renames have made {} paths longer than {} bytes; restore cannot create "
+        "them, so rename their directories and take another backup",
+        summary->counts.long_path_count, kMaxScanPathBytes));
+  }
+  return PrintSummary(session, arguments.joins ? "contributed" : "backed up", summary->counts,
+                      summary->size_bytes, ToSeconds(GetEnvironment().Now() - start_time));
+}
+
+Status ParseStep(const std::string& text, RestoreStep& step) {
+  step.kind = text == "prepare"  ? RestoreStep::Kind::kPrepare
+              : text == "finish" ? RestoreStep::Kind::kFinish
+                                 : RestoreStep::Kind::kFiles;
+  if (step.kind != RestoreStep::Kind::kFiles) return Status();
+  return AddContext("a step is prepare, INDEX/COUNT or finish", ParsePart(text, step.share));
 }
 
 Status RunRestore(Session& session, const BackupArguments& arguments) {
   const RestoreRequest& request = arguments.restore;
   if (request.destination && !request.path) return session.ReportUsageError("--to needs --path");
+  if (request.step.kind != RestoreStep::Kind::kAll && (request.path || request.verify_only))
+    return session.ReportUsageError("--step takes neither --path nor --verify-only");
   const TimePoint start_time = GetEnvironment().Now();
   RIDGEWAY_ASSIGN_OR_RETURN(reader, BackupReader::Open(arguments.file_path));
   RIDGEWAY_ASSIGN_OR_RETURN(counts, RestoreBackup(session, *reader, request));
-  return PrintSummary(session, request.verify_only ? "verified" : "restored", counts,
-                      reader->size_bytes(), ToSeconds(GetEnvironment().Now() - start_time));
+  return PrintSummary(
+      session, request.verify_only ? "verified" : "restored", counts,
+      reader->parts() != nullptr ? reader->parts()->size_bytes() : reader->size_bytes(),
+      ToSeconds(GetEnvironment().Now() - start_time));
 }
 
 }  // namespace
@@ -163,11 +217,26 @@ void AddBackupCommands(Command& root) {
   const auto arguments = std::make_shared<BackupArguments>();
   root.AddCommand("backup", "Write a consistent cut of the namespace to a file", arguments,
                   RunBackup)
-      .AddText("file", arguments->file_path, "The file to create or replace", Presence::kRequired)
+      .AddText("file", arguments->file_path,
+               "The file to create or replace, or the directory of the parts", Presence::kRequired)
+      .AddFlag("--parts", arguments->writes_parts,
+               "Write a new directory with a part for each shard, in parallel")
+      .AddFlag("--join", arguments->joins,
+               "Write parts of the backup that another host runs in the directory")
+      .AddInteger<uint32_t>("--threads", arguments->thread_count,
+                            "The number of parts that this host writes at a time",
+                            Presence::kOptional, {1, 256})
       .AddFlag("--skip-unavailable", arguments->skips_unavailable,
                "Leave out the shards that do not serve");
   root.AddCommand("restore", "Verify a backup and create its entries", arguments, RunRestore)
-      .AddText("file", arguments->file_path, "A file that backup wrote", Presence::kRequired)
+      .AddText("file", arguments->file_path, "A file or directory that backup wrote",
+               Presence::kRequired)
+      .AddParsed(
+          "--step", "STEP",
+          [&step = arguments->restore.step](const std::string& text) {
+            return ParseStep(text, step);
+          },
+          "For several hosts: prepare, then INDEX/COUNT on each, then finish")
       .AddFlag("--verify-only", arguments->restore.verify_only,
                "Only verify the file; needs no cluster")
       .AddFlag("--merge", arguments->restore.merge, "Accept a destination that has entries")

@@ -15,7 +15,6 @@
 #include "cli/scan/name_pattern.h"
 #include "cli/scan/subtree_scan.h"
 #include "cli/transfer/entry_json.h"
-#include "client/scans/list_filters.h"
 
 namespace ridgeway {
 namespace {
@@ -163,15 +162,6 @@ Status ParseCursor(const std::string& text, std::optional<std::string>& cursor) 
   }
   cursor = is_hexadecimal ? absl::HexStringToBytes(text) : "";
   return Status();
-}
-
-Status ParsePart(std::string_view text, ListPart& part) {
-  const size_t slash = text.find('/');
-  if (slash == text.npos) return MakeArgumentError("{} is not INDEX/COUNT", QuoteExcerpt(text));
-  RIDGEWAY_ASSIGN_OR_RETURN(index, ParseInteger<uint32_t>("INDEX", text.substr(0, slash)));
-  RIDGEWAY_ASSIGN_OR_RETURN(count, ParseInteger<uint32_t>("COUNT", text.substr(slash + 1)));
-  part = {index, count};
-  return GetListedHashes(part, /*name_prefix=*/"").status();
 }
 
 Status RunList(Session& session, const ScanArguments& arguments) {

@@ -27,26 +27,42 @@ Result<LocationSet> ReadBacklog(Session& session, const QueueEnds& starts, const
   return backlog;
 }
 
+std::string MakeFilter(std::initializer_list<const LocationSet*> sets) {
+  size_t count = 0;
+  for (const LocationSet* set : sets) count += set->size();
+  LocationFilter filter(count);
+  for (const LocationSet* set : sets) {
+    for (const auto& [object, server] : *set) filter.AddLocation({server, object});
+  }
+  return filter.bytes();
+}
+
 }  // namespace
 
 // A cut that two walks shared could expire during the sort between them.
-Status WalkOwners(Session& session, OwnerVisitor visit) {
+Status WalkOwners(Session& session, OwnerVisitor visit, const std::string& filter) {
   RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
-  return WalkCut(*cut, [&](std::string_view directory, std::string_view name, const Entry& entry) {
+  pb::ScanFilter scan_filter;
+  scan_filter.set_omits_directories(true);
+  scan_filter.set_location_filter(filter);
+  const auto visit_entry = [&](std::string_view directory, std::string_view name,
+                               const Entry& entry) {
     return visit(directory, name, entry.locations);
-  });
+  };
+  return WalkCut(*cut, visit_entry, std::move(scan_filter));
 }
 
 Result<SharedLocations> FindSharedLocationsInCluster(Session& session,
-                                                     LocationPredicate is_selected) {
+                                                     const LocationSelection& selection) {
   const auto walk_owners = [&](OwnerVisitor visit) {
     std::vector<Location> selected;
-    return WalkOwners(session, [&](std::string_view directory, std::string_view name,
-                                   std::span<const Location> locations) {
+    const auto visit_selected = [&](std::string_view directory, std::string_view name,
+                                    std::span<const Location> locations) {
       selected.clear();
-      std::ranges::copy_if(locations, std::back_inserter(selected), is_selected);
+      std::ranges::copy_if(locations, std::back_inserter(selected), selection.is_selected);
       return visit(directory, name, selected);
-    });
+    };
+    return WalkOwners(session, visit_selected, selection.filter);
   };
   Result<SharedLocations> shared = SharedLocations();
   RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(
@@ -72,8 +88,8 @@ Result<QueuedLiveLocations> FindQueuedLiveLocations(Session& session,
     }
     return Status();
   };
-  RIDGEWAY_RETURN_IF_ERROR(
-      RetryIfReplicasMove(session, [&] { return WalkOwners(session, add_file); }));
+  RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(
+      session, [&] { return WalkOwners(session, add_file, MakeFilter({&backlog})); }));
   return queued;
 }
 
@@ -89,11 +105,13 @@ Status CancelLocationsOfExistingFiles(Session& session, LocationPredicate is_sel
     unowned_earlier.erase({location.object, location.server});
     unowned_later.erase({location.object, location.server});
   };
-  RIDGEWAY_RETURN_IF_ERROR(WalkOwners(
-      session, [&](std::string_view, std::string_view, std::span<const Location> locations) {
-        std::ranges::for_each(locations, mark_obsolete);
-        return Status();
-      }));
+  const auto mark_owned = [&](std::string_view, std::string_view,
+                              std::span<const Location> locations) {
+    std::ranges::for_each(locations, mark_obsolete);
+    return Status();
+  };
+  RIDGEWAY_RETURN_IF_ERROR(
+      WalkOwners(session, mark_owned, MakeFilter({&unowned_earlier, &unowned_later})));
   RIDGEWAY_ASSIGN_OR_RETURN(final_ends, WaitForQueueEnds(session));
   RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(session, final_ends, mark_obsolete, ends));
   const auto cancel_obsolete = [&](const LocationSet& unowned, const QueueEnds& first,

@@ -5,12 +5,18 @@
 
 namespace ridgeway {
 
-// An OwnerWalker for the live and trashed files of a new cut.
-Status WalkOwners(Session& session, OwnerVisitor visit);
+struct LocationSelection {
+  LocationPredicate is_selected = kIsAnyLocation;
+  std::string filter;  // A LocationFilter that has all of them, with which the shards skip files.
+};
 
-// Compares only the locations that `is_selected` accepts.
-Result<SharedLocations> FindSharedLocationsInCluster(
-    Session& session, LocationPredicate is_selected = kIsAnyLocation);
+// An OwnerWalker for the live and trashed files of a new cut. It may skip those that have no
+// location in the LocationFilter `filter`.
+Status WalkOwners(Session& session, OwnerVisitor visit, const std::string& filter = {});
+
+// Compares only the locations of `selection`.
+Result<SharedLocations> FindSharedLocationsInCluster(Session& session,
+                                                     const LocationSelection& selection = {});
 
 // The locations that both a garbage queue and a live or trashed file have.
 struct QueuedLiveLocations {

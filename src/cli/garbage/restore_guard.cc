@@ -57,6 +57,9 @@ Status RestoreGuard::ObserveQueues(bool restores_settings) {
   if (restores_settings) {
     final_settings_ = GetRestoredSettings(initial_settings_).value_or(initial_settings_);
   }
+  has_backlog_ = std::ranges::any_of(queues, [](const pb::GarbageReply& queue) {
+    return queue.header().location_count() > 0 || queue.has_unqueued_trees();
+  });
   may_deliver_ = (final_settings_.enabled() && !IsBugInjected("restore_adds_second_owner")) ||
                  HasSuspension(queues, kSearchSuspension) ||
                  std::ranges::any_of(queues, MayDeliverLocations);
@@ -76,8 +79,9 @@ Status RestoreGuard::CheckQueueHasStayedOff() const {
                 "a queue that is off; run it again with --merge");
 }
 
-Status RestoreGuard::RunUnderSuspension(std::string_view restore_name, bool adds_owners,
-                                        LocationPredicate is_restored, LocationPredicate is_created,
+Status RestoreGuard::RunUnderSuspension(std::string_view restore_name, bool expects_sharing,
+                                        const LocationSelection& restored,
+                                        LocationPredicate is_created,
                                         absl::FunctionRef<Status()> restore_entries) {
   const InterruptDeferral interrupt_deferral;
   const std::string reason_prefix =
@@ -93,7 +97,7 @@ Status RestoreGuard::RunUnderSuspension(std::string_view restore_name, bool adds
   }
   status = suspension_->TakeOverAll(reason_prefix);
   if (status.ok()) status = restore_entries();
-  Status ending = EndSuspension(adds_owners, is_restored, is_created);
+  Status ending = EndSuspension(expects_sharing, restored, is_created);
   if (!renewal_status_.ok()) status = renewal_status_;
   if (status.ok()) return ending;
   if (!ending.ok()) PrintMessage(ending.ToString());
@@ -116,7 +120,7 @@ Status RestoreGuard::RenewSuspension() {
                     CheckBackupIsRestorable());
 }
 
-Status RestoreGuard::EndSuspension(bool adds_owners, LocationPredicate is_restored,
+Status RestoreGuard::EndSuspension(bool expects_sharing, const LocationSelection& restored,
                                    LocationPredicate is_created) {
   const std::string& reason = suspension_->reason();
   const std::string context =
@@ -133,11 +137,10 @@ Status RestoreGuard::EndSuspension(bool adds_owners, LocationPredicate is_restor
     return AddContext(context, change);
   const bool enables_queue = final_settings_.enabled() && !initial_settings_.enabled();
   const bool searches_all =
-      adds_owners || enables_queue || suspension_->has_taken_over() || !change.ok();
+      expects_sharing || enables_queue || suspension_->has_taken_over() || !change.ok();
   Result<SharedLocations> shared = SharedLocations();
   if (may_deliver_ || !change.ok()) {
-    shared = suspension_->SearchOwners(
-        [&](const Location& location) { return searches_all || is_restored(location); });
+    shared = suspension_->SearchOwners(searches_all ? LocationSelection() : restored);
   }
   RIDGEWAY_RETURN_IF_ERROR(AddContext(context, shared.status()));
   const Status sharing = CheckNoLocationIsShared(*shared, kSharingAdvice);

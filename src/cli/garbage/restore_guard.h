@@ -30,16 +30,16 @@ class RestoreGuard {
 
   // True if the queues may deliver a location, now or after RestoreSettings.
   bool may_deliver() const { return may_deliver_; }
+  bool has_backlog() const { return has_backlog_; }
 
-  // Runs `restore_entries` under a RestoreSuspension. Whether or not that fails, then removes the
-  // locations that `is_created` accepts from the queues, and those of existing files that
-  // `is_restored` accepts. If some of those have
-  // two owners, prints their paths and leaves kSharingSuspension; that is an error unless
-  // `adds_owners` has announced it. Without may_deliver, it fails if the settings change instead.
-  // All attempts of one restore have the same `restore_name`, and each takes the suspensions of
-  // the earlier ones over.
-  Status RunUnderSuspension(std::string_view restore_name, bool adds_owners,
-                            LocationPredicate is_restored, LocationPredicate is_created,
+  // Runs `restore_entries` under a RestoreSuspension. Whether or not that fails, then removes from
+  // the queues the locations that `is_created` accepts, and the `restored` ones of existing files.
+  // If some of those have two owners, prints their paths, leaves kSharingSuspension and fails. With
+  // `expects_sharing`, it searches all locations, and sharing is no error. Without may_deliver, it
+  // fails if the settings change instead. All attempts of one restore have the same `restore_name`,
+  // and each takes the suspensions of the earlier ones over.
+  Status RunUnderSuspension(std::string_view restore_name, bool expects_sharing,
+                            const LocationSelection& restored, LocationPredicate is_created,
                             absl::FunctionRef<Status()> restore_entries);
 
   // `restore_entries` calls these two on any thread. After an error it must create no more files.
@@ -56,7 +56,7 @@ class RestoreGuard {
   // Fails if a restore that compares no locations may have overlapped the start of the queue.
   Status CheckQueueHasStayedOff() const;
   Status RenewSuspension();
-  Status EndSuspension(bool adds_owners, LocationPredicate is_restored,
+  Status EndSuspension(bool expects_sharing, const LocationSelection& restored,
                        LocationPredicate is_created);
 
   Session& session_;
@@ -66,6 +66,7 @@ class RestoreGuard {
   pb::GarbageSettings initial_settings_;
   pb::GarbageSettings final_settings_;  // Unless another command changes them.
   bool may_deliver_ = false;
+  bool has_backlog_ = false;
   std::atomic<bool> has_unknown_outcome_ = false;
   std::mutex mutex_;  // For the members below and the session, while `restore_entries` runs.
   std::optional<RestoreSuspension> suspension_;

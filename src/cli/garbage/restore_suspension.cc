@@ -108,7 +108,7 @@ Status RestoreSuspension::EndForeignSuspension(Session& session, const std::stri
     RIDGEWAY_RETURN_IF_ERROR(queues.status());
     RIDGEWAY_RETURN_IF_ERROR(suspension.TakeOver(*queues, reason));
   }
-  const Result<SharedLocations> shared = suspension.SearchOwners(kIsAnyLocation);
+  const Result<SharedLocations> shared = suspension.SearchOwners({});
   const Status status =
       shared.ok() ? CheckNoLocationIsShared(*shared, kSharingAdvice) : shared.status();
   if (status.ok()) return suspension.End();
@@ -156,17 +156,18 @@ Status RestoreSuspension::CancelEarlierLocations(LocationPredicate is_created) c
 
 // A copy that is deleted between the two steps is found by the first, or its location by the
 // second.
-Result<SharedLocations> RestoreSuspension::SearchOwners(LocationPredicate is_affected) const {
+Result<SharedLocations> RestoreSuspension::SearchOwners(const LocationSelection& affected) const {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(*session_));
   if (takeover_time_ && std::ranges::any_of(queues, MayDeliverLocations)) {
     GetEnvironment().Sleep(
         std::max(Duration(), *takeover_time_ + kTakeoverDelay - GetEnvironment().Now()));
   }
   Result<SharedLocations> shared = SharedLocations();
-  if (MayQueueLocations(queues)) shared = FindSharedLocationsInCluster(*session_, is_affected);
+  if (MayQueueLocations(queues)) shared = FindSharedLocationsInCluster(*session_, affected);
   RIDGEWAY_RETURN_IF_ERROR(shared.status());
-  RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(
-      *session_, [&] { return CancelLocationsOfExistingFiles(*session_, is_affected, starts_); }));
+  RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(*session_, [&] {
+    return CancelLocationsOfExistingFiles(*session_, affected.is_selected, starts_);
+  }));
   return shared;
 }
 

@@ -3,8 +3,7 @@
 #include <set>
 #include <string>
 
-#include "cli/garbage/garbage_control.h"
-#include "cli/garbage/shared_locations.h"
+#include "cli/garbage/live_locations.h"
 
 namespace ridgeway {
 
@@ -39,9 +38,9 @@ class RestoreSuspension {
   // That needs no search, and also covers a file that has been deleted while the queue was off.
   Status CancelEarlierLocations(LocationPredicate is_created) const;
 
-  // Call it after the last write. Returns the shared locations among those that `is_affected`
-  // accepts, if the queue is on. Removes the affected locations of existing files from the queues.
-  Result<SharedLocations> SearchOwners(LocationPredicate is_affected) const;
+  // Call it after the last write. Returns the shared locations among `affected`,
+  // if the queue is on. Removes the affected locations of existing files from the queues.
+  Result<SharedLocations> SearchOwners(const LocationSelection& affected) const;
 
   // With a `successor`, that suspension replaces this one.
   Status End(std::string_view successor = {}) const;
