@@ -90,3 +90,17 @@ def test_initial_ticket_key_is_retired_again(create_cluster, tmp_path, was_retir
         cluster.run("restore", tmp_path / "backup", "--merge")
     events = cluster.run("admin", "events").stdout.splitlines()
     assert sum("ticket_key_added" in line and "backup" in line for line in events) == was_retired
+
+
+def test_restore_spreads_many_quotas_over_the_shards(create_cluster, tmp_path):
+    quota_count = 600
+    source, target = create_cluster(node_count=1), create_cluster()
+    with ridgeway.Client(source.config_path, timeout=60) as client:
+        for number in range(quota_count):
+            client.mkdir(f"/home/user-{number}/data", parents=True)
+            client.set_quota(f"/home/user-{number}/data", entries=1000)
+    source.run("backup", tmp_path / "backup")
+    target.run("restore", tmp_path / "backup", "--timeout", 60)
+    assert len(target.run_json("quota", "ls")) == quota_count
+    assert max(shard["partition_count"]
+               for shard in target.get_status()["shards"]) < quota_count / 2

@@ -1,11 +1,17 @@
 #include "cli/backup/backup_quotas.h"
 
+#include <map>
+#include <set>
+#include <span>
+
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
 #include "cli/concurrent_calls.h"
 #include "cli/output.h"
+#include "cli/transfer/directory_spreader.h"
 #include "protocol/quota_messages.h"
+#include "shard/state/quota_boundary_limit.h"
 
 namespace ridgeway {
 namespace {
@@ -37,6 +43,49 @@ void ReportDifference(const pb::Quota& backup_quota, const QuotaLimits& limits) 
       fmt::format("warning: {} keeps its quota; that of the backup allows {} entries and {} bytes",
                   QuoteText(backup_quota.path()), format_limit(backup_limits.entry_count),
                   format_limit(backup_limits.size_bytes)));
+}
+
+// Each quota adds a partition to its directory's shard, so this divides the directories that lead
+// to many. The balancer has already divided the large ones.
+void SpreadParentDirectories(Client& client, std::span<const pb::Quota* const> quotas) {
+  constexpr size_t kMinChildCount = 128;
+  std::set<std::string_view> paths;
+  std::map<std::string_view, size_t> child_counts;
+  for (const pb::Quota* quota : quotas) {
+    for (std::string_view path = quota->path(); !IsRootPath(path) && paths.insert(path).second;
+         path = GetParentPath(path)) {
+      ++child_counts[GetParentPath(path)];
+    }
+  }
+  DirectorySpreader spreader(client);
+  for (const auto& [path, count] : child_counts) {
+    if (count >= kMinChildCount) spreader.SplitIfSmall(std::string(path));
+  }
+}
+
+// On a shard that has no room, each new quota migrates its directory. Concurrent migrations fail
+// each other, and their quotas stay. So only as many are set at once as every shard has room for.
+Status SetQuotas(Session& session, Client& client, std::span<const pb::Quota* const> quotas) {
+  const auto set_quota = [&](AsyncClient& async_client, size_t index, StatusCallback done) {
+    async_client.SetQuota(
+        quotas[index]->path(), ToQuota(*quotas[index]).limits,
+        [done = std::move(done)](const Result<Quota>& result) { done(result.status()); });
+  };
+  Status first_error;
+  for (size_t room = SIZE_MAX; !quotas.empty();) {
+    if (room > 1) {
+      RIDGEWAY_ASSIGN_OR_RETURN(cluster, session.GetClusterStatus());
+      size_t max_count = 0;
+      for (const pb::GroupStatus& shard : cluster.shards())
+        max_count = std::max<size_t>(max_count, shard.summary().partition_count());
+      room = kQuotaBoundaryLimit - std::min(max_count, kQuotaBoundaryLimit - 1);
+    }
+    const size_t count = std::min(room, quotas.size());
+    Status status = RunConcurrentCalls(client, count, set_quota);
+    if (first_error.ok()) first_error = std::move(status);
+    quotas = quotas.subspan(count);
+  }
+  return first_error;
 }
 
 }  // namespace
@@ -76,13 +125,8 @@ Status RestoreQuotas(Session& session, const std::vector<pb::Quota>& quotas) {
     });
   };
   Status comparison = RunConcurrentCalls(*client, quotas.size(), compare_quota);
-  const auto set_quota = [&](AsyncClient& async_client, size_t index, StatusCallback done) {
-    const pb::Quota& quota = *missing_quotas[index];
-    async_client.SetQuota(
-        quota.path(), ToQuota(quota).limits,
-        [done = std::move(done)](const Result<Quota>& result) { done(result.status()); });
-  };
-  RIDGEWAY_RETURN_IF_ERROR(RunConcurrentCalls(*client, missing_quotas.size(), set_quota));
+  SpreadParentDirectories(*client, missing_quotas);
+  RIDGEWAY_RETURN_IF_ERROR(SetQuotas(session, *client, missing_quotas));
   if (!missing_quotas.empty()) {
     PrintMessage(fmt::format("set the quotas of {} directories as in the backup, such as {}",
                              missing_quotas.size(), QuoteText(missing_quotas.front()->path())));

@@ -42,13 +42,16 @@ std::optional<std::string> FindFanOutDirectory(const std::vector<EntryRecord>& r
 
 void DirectorySpreader::SpreadDirectory(const std::vector<EntryRecord>& records) {
   if (!is_enabled_) return;
-  const std::optional<std::string> path = FindFanOutDirectory(records);
-  if (!path || !examined_directories_.insert(*path).second) return;
+  if (const std::optional<std::string> path = FindFanOutDirectory(records)) SplitIfSmall(*path);
+}
+
+void DirectorySpreader::SplitIfSmall(const std::string& path) {
+  if (!is_enabled_ || !examined_directories_.insert(path).second) return;
   const uint32_t fragment_count = ChooseFragmentCount();
   is_enabled_ = fragment_count > 1;
-  if (!is_enabled_ || !IsSmall(*path)) return;
+  if (!is_enabled_ || !IsSmall(path)) return;
   pb::ControlRequest request;
-  request.mutable_split()->set_path(*path);
+  request.mutable_split()->set_path(path);
   request.mutable_split()->set_fragment_count(fragment_count);
   (void)SendControlRequest(client_, request, kRequestTimeout);
 }

@@ -28,6 +28,9 @@ class DirectorySpreader {
   // The directories of `records` must exist.
   void SpreadDirectory(const std::vector<EntryRecord>& records);
 
+  // `path` must exist.
+  void SplitIfSmall(const std::string& path);
+
  private:
   uint32_t ChooseFragmentCount();
   bool IsSmall(const std::string& path);

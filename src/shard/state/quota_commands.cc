@@ -3,16 +3,13 @@
 #include "namespace/quota.h"
 #include "protocol/change_history.h"
 #include "shard/state/apply_command.h"
+#include "shard/state/quota_boundary_limit.h"
 #include "shard/state/quota_ceiling.h"
 
 // A migration may already have sent the state of a held partition. Only a change of limits must
 // wait for that; the destination repeats any other change.
 namespace ridgeway {
 namespace {
-
-// A quota's boundary never merges, and the shard needs room for the splits of hot directories.
-// From this partition count on, QuotaGateway first moves the directory to another shard.
-constexpr size_t kQuotaBoundaryLimit = kMaxPartitionsPerShard / 4;
 
 CommandResult ApplyLimits(ShardState& state, const pb::QuotaRequest& request) {
   const PartitionTable& partitions = state.name_space.partitions();
