@@ -10,7 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import ridgeway
 
+from documentation import Page
 from local_cluster import get_program_path, run_program
+from test_documentation_examples import run_shell
 from test_garbage import create_files
 
 FILE_COUNT = 30_000
@@ -131,3 +133,10 @@ def test_damaged_or_incomplete_backup_restores_nothing(create_cluster, tmp_path)
         assert not target.export_entries()
     assert "pass its directory" in target.run("restore", tmp_path / "backup" / "manifest",
                                               expected_status=1).stderr
+
+
+def test_commands_of_the_manual(create_cluster):
+    source, target = create_source(create_cluster), create_cluster()
+    run_shell(Page("docs/backup-parts.md").get_code("sh"), source,
+              {"new-cluster.toml": str(target.config_path)})
+    assert describe_cluster(target) == describe_cluster(source)

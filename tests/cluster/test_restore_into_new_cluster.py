@@ -1,6 +1,7 @@
 """What a restored cluster keeps of the lost one besides entries, and what it must not repeat."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import ridgeway
@@ -95,12 +96,14 @@ def test_initial_ticket_key_is_retired_again(create_cluster, tmp_path, was_retir
 def test_restore_spreads_many_quotas_over_the_shards(create_cluster, tmp_path):
     quota_count = 600
     source, target = create_cluster(node_count=1), create_cluster()
-    with ridgeway.Client(source.config_path, timeout=60) as client:
-        for number in range(quota_count):
-            client.mkdir(f"/home/user-{number}/data", parents=True)
-            client.set_quota(f"/home/user-{number}/data", entries=1000)
+    paths = [f"/home/user-{number}/data" for number in range(quota_count)]
+    rows = "".join(f"{path}/file\n" for path in paths)
+    source.run("import", "-", stdin=f"path\n{rows}".encode())
+    client = ridgeway.Client(source.config_path, timeout=60)
+    with ThreadPoolExecutor(32) as executor:
+        list(executor.map(lambda path: client.set_quota(path, entries=1000), paths))
     source.run("backup", tmp_path / "backup")
     target.run("restore", tmp_path / "backup", "--timeout", 60)
-    assert len(target.run_json("quota", "ls")) == quota_count
+    assert target.run("quota", "ls").stdout.count("/home/") == quota_count
     assert max(shard["partition_count"]
                for shard in target.get_status()["shards"]) < quota_count / 2

@@ -29,7 +29,7 @@ World::World(uint64_t seed, bool prints_trace)
     : seed_(seed), prints_trace_(prints_trace), simulator_(seed) {}
 
 World::~World() {
-  for (const std::string& name : file_names_) std::filesystem::remove(name);
+  for (const std::string& name : file_names_) std::filesystem::remove_all(name);
 }
 
 // The thresholds are small, so that a run has snapshots, log truncation and replaced nodes.
