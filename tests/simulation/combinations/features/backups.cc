@@ -25,8 +25,9 @@ class BackupAndRestore final : public Feature {
 
   void TakeBackup(Actor& actor) {
     Backup backup{world_.CreateFileName()};
-    const std::string command = fmt::format("backup --timeout 2 {}{}", backup.file_name,
-                                            random_.GenerateBool(0.5) ? " --parts --threads 1" : "");
+    const std::string command =
+        fmt::format("backup --timeout 2 {}{}", backup.file_name,
+                    random_.GenerateBool(0.5) ? " --parts --threads 1" : "");
     if (!world_.RunCommand(actor, command).has_succeeded()) return;
     for (int count = 0; count < 4; ++count) {
       backup.paths.push_back(paths_.SelectFile());
