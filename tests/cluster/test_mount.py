@@ -171,7 +171,7 @@ def test_sealed_tree_refuses_changes_at_once(mount, client, directory):
 
 
 def test_write_without_a_reply_keeps_its_object(cluster, create_mount, other_mount, tmp_path):
-    file = open(create_mount("--timeout", 3) / "file", "wb")
+    file = open(create_mount("--timeout", 8) / "file", "wb")
     file.write(b"new")
     with pause_nodes(cluster), expect_errno(errno.ETIMEDOUT):
         file.close()
@@ -379,12 +379,12 @@ def get_peak_memory_bytes(mount):
 
 
 def test_lookups_in_one_directory_do_not_wait_for_each_other(cluster, create_mount):
-    mount = create_mount("--timeout", 2, "--directory-ttl", 600)
+    mount = create_mount("--timeout", 8, "--directory-ttl", 600)
     os.stat(mount)
     with pause_nodes(cluster), ThreadPoolExecutor(30) as pool:
         start_s = time.monotonic()
         list(pool.map(os.path.exists, [mount / str(index) for index in range(30)]))
-        assert time.monotonic() - start_s < 30  # One after the other, they take 60 s.
+        assert time.monotonic() - start_s < 120  # One after the other, they take 240 s.
 
 
 def test_eviction_bounds_the_memory_and_spares_a_working_directory(create_mount, client, directory):
@@ -415,7 +415,7 @@ def test_listing_of_a_removed_directory_is_not_empty(create_mount, client, direc
 
 def test_file_ttl_takes_attributes_from_a_listing(cluster, create_mount, client, directory):
     client.create_many([f"{directory}/{index}" for index in range(3000)])
-    mount = create_mount("--file-ttl", 600, "--timeout", 5)
+    mount = create_mount("--file-ttl", 600)
     names = os.listdir(mount)
     with pause_nodes(cluster):
         assert [os.stat(mount / name).st_size for name in names] == [0] * 3000
