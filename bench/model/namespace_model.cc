@@ -11,7 +11,7 @@
 namespace ridgeway::bench {
 namespace {
 
-constexpr uint8_t kDatasetDepth = 2;
+constexpr uint64_t kUnsetPathOffset = UINT64_MAX;
 constexpr uint64_t kReleasePercent = 5;
 constexpr std::array<uint64_t, 3> kActivePercents = {10, 10, 30};
 
@@ -31,7 +31,7 @@ uint32_t GenerateFileCount(uint64_t dataset_entry_count, uint64_t available_coun
 
 // Levels below the dataset's root, with linearly falling probability.
 size_t GenerateParentLevel(Random& random) {
-  constexpr size_t kLevelCount = NamespaceModel::kMaxDirectoryDepth - kDatasetDepth;
+  constexpr size_t kLevelCount = NamespaceModel::kMaxDirectoryDepth - NamespaceModel::kDatasetDepth;
   const size_t first_draw = random.GenerateBelow(kLevelCount);
   return std::min(first_draw, random.GenerateBelow(kLevelCount));
 }
@@ -42,33 +42,36 @@ NamespaceModel::NamespaceModel(uint64_t seed, uint64_t entry_count)
     : seed_(seed), root_path_(fmt::format("/bench-{}-{}", seed, entry_count)) {
   RIDGEWAY_CHECK(entry_count >= kMinEntryCount && entry_count <= kMaxEntryCount);
   Random random(seed);
+  std::vector<uint32_t> parents;
   uint64_t total_percent = 0;
   for (size_t index = 0; index < kReleaseCount + kActivePercents.size(); ++index) {
     total_percent +=
         index < kReleaseCount ? kReleasePercent : kActivePercents[index - kReleaseCount];
-    AddDataset(entry_count * total_percent / 100 - directories_.size() - file_count_, random);
+    AddDataset(entry_count * total_percent / 100 - directories_.size() - file_count_, random,
+               parents);
   }
   directories_by_file_block_.push_back(directories_.size() - 1);
-  paths_.shrink_to_fit();
+  StorePaths(parents);
 }
 
-void NamespaceModel::AddDataset(uint64_t entry_count, Random& random) {
+void NamespaceModel::AddDataset(uint64_t entry_count, Random& random,
+                                std::vector<uint32_t>& parents) {
   Region region{{directories_.size(), 0}, {file_count_, 0}};
   std::vector<std::vector<uint32_t>> directories_by_level;
   for (uint64_t remaining_count = entry_count; remaining_count > 0;) {
     size_t level = 0;
-    std::string path = root_path_;
+    uint32_t parent = kNoParent;
     if (!directories_by_level.empty()) {
       level = 1 + std::min(GenerateParentLevel(random), directories_by_level.size() - 1);
       const std::vector<uint32_t>& candidates = directories_by_level[level - 1];
-      const uint32_t parent = candidates[random.GenerateBelow(candidates.size())];
+      parent = candidates[random.GenerateBelow(candidates.size())];
       ++directories_[parent].subdirectory_count;
-      path = GetDirectoryPath(parent);
     }
     if (level == directories_by_level.size()) directories_by_level.emplace_back();
     directories_by_level[level].push_back(directories_.size());
     const uint32_t file_count = GenerateFileCount(entry_count, remaining_count - 1, random);
-    AddDirectory(std::move(path), kDatasetDepth + level, file_count);
+    parents.push_back(parent);
+    AddDirectory(parent, kDatasetDepth + level, file_count);
     remaining_count -= 1 + file_count;
   }
   region.directories.end = directories_.size();
@@ -76,24 +79,50 @@ void NamespaceModel::AddDataset(uint64_t entry_count, Random& random) {
   datasets_.push_back(region);
 }
 
-// `path` is the parent's path.
-void NamespaceModel::AddDirectory(std::string path, uint8_t depth, uint32_t file_count) {
+void NamespaceModel::AddDirectory(uint32_t parent, uint8_t depth, uint32_t file_count) {
   const auto index = static_cast<uint32_t>(directories_.size());
-  path += '/';
-  AppendDirectoryName(seed_, index, path);
+  std::string name;
+  AppendDirectoryName(seed_, index, name);
+  const size_t parent_length =
+      parent == kNoParent ? root_path_.size() : directories_[parent].path_length;
   // The least used style keeps the shares equal although a few directories hold most files.
   auto* const style_count = std::ranges::min_element(file_counts_by_style_);
   *style_count += file_count;
   directories_.push_back(
       {.first_file = file_count_,
-       .path_offset = paths_.size(),
+       .path_offset = kUnsetPathOffset,
        .file_count = file_count,
-       .path_length = static_cast<uint16_t>(path.size()),
+       .path_length = static_cast<uint16_t>(parent_length + 1 + name.size()),
        .depth = depth,
        .style = static_cast<NameStyle>(style_count - file_counts_by_style_.data())});
-  paths_ += path;
   file_count_ += file_count;
   directories_by_file_block_.resize(((file_count_ - 1) >> kFileBlockBits) + 1, index);
+}
+
+void NamespaceModel::StorePaths(const std::vector<uint32_t>& parents) {
+  uint64_t total_bytes = 0;
+  for (const Directory& record : directories_) {
+    if (record.subdirectory_count == 0) total_bytes += record.path_length;
+  }
+  paths_.reserve(total_bytes);
+  for (uint32_t index = 0; index < directories_.size(); ++index) {
+    if (directories_[index].subdirectory_count == 0) AppendPath(index, parents, paths_.size());
+  }
+}
+
+// Each ancestor without a stored path gets `offset` too.
+void NamespaceModel::AppendPath(uint32_t directory, const std::vector<uint32_t>& parents,
+                                uint64_t offset) {
+  if (directory == kNoParent) {
+    paths_ += root_path_;
+  } else if (Directory& record = directories_[directory]; record.path_offset != kUnsetPathOffset) {
+    paths_.append(paths_, record.path_offset, record.path_length);
+  } else {
+    AppendPath(parents[directory], parents, offset);
+    paths_ += '/';
+    AppendDirectoryName(seed_, directory, paths_);
+    record.path_offset = offset;
+  }
 }
 
 Region NamespaceModel::GetActiveRegion() const {

@@ -27,7 +27,7 @@ struct FilePosition {
 };
 
 // The benchmark's namespace, a pure function of the seed and the entry count. Only directories are
-// stored (about 0.5 bytes for each entry); a file's name and attributes are computed.
+// stored (about 0.3 bytes for each entry); a file's name and attributes are computed.
 //
 // The root holds the datasets: kReleaseCount of 5% each, then three that make up the other half.
 // A directory precedes its subdirectories, and has at least one file. Immutable.
@@ -36,6 +36,7 @@ class NamespaceModel {
   static constexpr uint64_t kMinEntryCount = 100;
   static constexpr uint64_t kMaxEntryCount = 10'000'000'000;
   static constexpr size_t kReleaseCount = 10;
+  static constexpr uint8_t kDatasetDepth = 2;
   static constexpr uint32_t kMaxDirectoryDepth = 11;
 
   struct Directory {
@@ -84,15 +85,20 @@ class NamespaceModel {
  private:
   static constexpr int kFileBlockBits = 10;
 
-  void AddDataset(uint64_t entry_count, Random& random);
-  void AddDirectory(std::string path, uint8_t depth, uint32_t file_count);
+  static constexpr uint32_t kNoParent = UINT32_MAX;  // Of a dataset's root.
+
+  // `parents` has the index of each directory's parent.
+  void AddDataset(uint64_t entry_count, Random& random, std::vector<uint32_t>& parents);
+  void AddDirectory(uint32_t parent, uint8_t depth, uint32_t file_count);
+  void StorePaths(const std::vector<uint32_t>& parents);
+  void AppendPath(uint32_t directory, const std::vector<uint32_t>& parents, uint64_t offset);
 
   uint64_t seed_;
   std::string root_path_;
   uint64_t file_count_ = 0;
   std::array<uint64_t, kNameStyleCount> file_counts_by_style_{};
   std::vector<Directory> directories_;
-  std::string paths_;
+  std::string paths_;  // Of the leaves. Any other path is a prefix of one of them.
   std::vector<Region> datasets_;
   std::vector<uint32_t> directories_by_file_block_;  // The directory of each block's first file.
 };

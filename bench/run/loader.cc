@@ -20,12 +20,12 @@ namespace ridgeway::bench {
 namespace {
 
 constexpr uint64_t kChunkFileCount = 16'384;
+constexpr uint64_t kDirectoryPartCount = 64;
 constexpr uint64_t kMkdirConcurrency = 512;
 constexpr uint64_t kMaxThreadCount = 32;
 constexpr int kMaxAttemptCount = 6;
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kOtherMachineTimeout = 10min;
-constexpr const char* kDirectoriesMarker = "directories";
 constexpr const char* kCompleteMarker = "complete";
 
 using Markers = absl::flat_hash_set<std::string>;
@@ -38,6 +38,16 @@ bool ShouldRetry(ErrorCode code, int attempt) {
 }
 
 std::string GetChunkMarker(uint64_t chunk) { return fmt::format("files-{}", chunk); }
+
+std::string GetDirectoryMarker(uint64_t part) { return fmt::format("directories-{}", part); }
+
+// Each subtree of a dataset is in one part, so that no machine waits for another's directories.
+uint64_t GetDirectoryPart(std::string_view path) {
+  size_t end = 0;
+  for (int depth = 0; depth <= NamespaceModel::kDatasetDepth; ++depth)
+    end = path.find('/', end + 1);
+  return HashPath(0, path.substr(0, end)) % kDirectoryPartCount;
+}
 
 // Creates the files whose paths `make_file` returns for `indexes`.
 template <typename MakeFile>
@@ -77,18 +87,22 @@ class Loader {
     RIDGEWAY_RETURN_IF_ERROR(
         client_.Mkdir(marker_directory_, {.parents = true, .exist_ok = true}).status());
     RIDGEWAY_ASSIGN_OR_RETURN(markers, ListMarkers());
-    if (generator_index == 0 && !markers.contains(kDirectoriesMarker)) {
-      RIDGEWAY_RETURN_IF_ERROR(CreateDirectories());
-      RIDGEWAY_RETURN_IF_ERROR(CreateMarker(client_, kDirectoriesMarker));
+    absl::flat_hash_set<uint64_t> parts;
+    for (uint64_t part = generator_index; part < kDirectoryPartCount; part += generator_count) {
+      if (!markers.contains(GetDirectoryMarker(part))) parts.insert(part);
     }
-    RIDGEWAY_RETURN_IF_ERROR(WaitForMarkers(1));
+    if (!parts.empty()) RIDGEWAY_RETURN_IF_ERROR(CreateDirectories(parts));
+    for (const uint64_t part : parts) {
+      RIDGEWAY_RETURN_IF_ERROR(CreateMarker(client_, GetDirectoryMarker(part)));
+    }
+    RIDGEWAY_RETURN_IF_ERROR(WaitForMarkers(kDirectoryPartCount));
     // In random order, so that concurrent chunks are in different directories.
     const Permutation order(chunk_count_, model_.seed());
     for (uint64_t index = generator_index; index < chunk_count_; index += generator_count) {
       if (!markers.contains(GetChunkMarker(order.Map(index)))) chunks_.push_back(order.Map(index));
     }
     RIDGEWAY_RETURN_IF_ERROR(CreateChunksInParallel());
-    RIDGEWAY_RETURN_IF_ERROR(WaitForMarkers(1 + chunk_count_));
+    RIDGEWAY_RETURN_IF_ERROR(WaitForMarkers(kDirectoryPartCount + chunk_count_));
     const double elapsed_s = ToSeconds(std::chrono::steady_clock::now() - start_time);
     PrintMessage(fmt::format("Loaded {} entries in {:.1f} s, {:.0f} entries/s",
                              created_count_.load(), elapsed_s, created_count_ / elapsed_s));
@@ -129,8 +143,8 @@ class Loader {
     return Status(ErrorCode::kUnavailable, "the other machines' loaders make no progress");
   }
 
-  // One depth at a time, so that every parent exists.
-  Status CreateDirectories() {
+  // One depth at a time, so that every parent exists. Each machine creates the datasets' roots.
+  Status CreateDirectories(const absl::flat_hash_set<uint64_t>& parts) {
     Plan plan;
     plan.AddPhase("load", 1s);
     RIDGEWAY_ASSIGN_OR_RETURN(generator, Generator::Create(config_, {}, plan, {0, 1}));
@@ -139,7 +153,11 @@ class Loader {
     for (uint32_t depth = 0; depth <= NamespaceModel::kMaxDirectoryDepth; ++depth) {
       generator->RunTasks(directories.size(), kMkdirConcurrency, [&](uint64_t index) {
         if (directories[index].depth != depth || !first_error.ok()) return generator->EndTask();
-        CreateDirectory(*generator, model_.GetDirectoryPath(index), 1, first_error);
+        const std::string_view path = model_.GetDirectoryPath(index);
+        if (depth > NamespaceModel::kDatasetDepth && !parts.contains(GetDirectoryPart(path))) {
+          return generator->EndTask();
+        }
+        CreateDirectory(*generator, path, 1, first_error);
         progress_.Update([&] {
           return fmt::format("Loading: {} of {} directories", created_count_.load(),
                              directories.size());
