@@ -75,6 +75,13 @@ Actor::Actor(Simulator& simulator, ClientConfig config, std::function<void(Actor
   ScheduleResumption({});
 }
 
+void Actor::AddSeeds(const std::vector<Address>& addresses) {
+  for (const Address& address : addresses) {
+    if (std::ranges::count(config_.seeds, address.ToString()) == 0)
+      config_.seeds.push_back(address.ToString());
+  }
+}
+
 Actor::~Actor() { SetEnvironment(nullptr); }
 
 void Actor::ScheduleResumption(Duration delay) {

@@ -20,6 +20,9 @@ class Actor final : public Environment, private ContextFactory {
 
   ~Actor() override;
 
+  // For the configuration files that it loads later.
+  void AddSeeds(const std::vector<Address>& addresses);
+
   bool is_finished() const { return fiber_ == nullptr; }
   const Address& address() const { return process_.GetAddress(); }
   const std::string& standard_output() const { return standard_output_; }
@@ -52,7 +55,7 @@ class Actor final : public Environment, private ContextFactory {
 
   Simulator& simulator_;
   Process& process_;
-  const ClientConfig config_;
+  ClientConfig config_;
   std::unique_ptr<Fiber> fiber_;
   Scheduler::EventId resumption_ = 0;  // 0 while the body runs, and after it has returned.
   std::string standard_output_;

@@ -86,6 +86,7 @@ class LostMajority final : public Feature {
 
   void RecoverGroups(Actor& actor, const std::set<size_t>& lost_indexes) {
     world_.ForbidOtherFaults();
+    actor.AddSeeds(world_.cluster().GetAddresses());  // Its first ones may all be lost.
     for (const size_t index : lost_indexes) {
       if (random_.GenerateBool(0.2)) StartWithEmptyDisk(index);
     }
