@@ -5,4 +5,4 @@
 **Cause,** from the logs and the code. The survivor was stopped about 100 ms after it had joined. A node stores its cluster map at most every 100 ms,
 or every 5 s in a large cluster, so its stored map had no shards.
 
-**Not fixed,** and no fix was tried. The two tests that stop their survivor that early are about other things, and now first wait until it has stored its map.
+**Fix.** A node now [writes a new shard without that delay](design/cluster-map-log.md). `MapLogTest.NewShardIsStoredAtOnce` checks it, and the test above no longer waits for the map.

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/feature_version.h"
+#include "node/cluster_map/map_log.h"
 #include "storage/atomic_file.h"
 #include "storage/node_file_names.h"
 #include "storage/shared_log.h"
@@ -145,6 +146,7 @@ Result<ClusterMap> LoadClusterMap(FileSystem& file_system) {
   if (!snapshot.ok()) return snapshot.status();
   ClusterMap map;
   map.ApplyDelta(*snapshot);
+  ReplayMapLog(file_system, map);
   return map;
 }
 

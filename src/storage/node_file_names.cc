@@ -9,6 +9,7 @@
 namespace ridgeway {
 
 bool IsNodeFileName(std::string_view name) {
+  if (name == kMapLogFileName) return true;
   for (const std::string atomic_name :
        {kIdentityFileName, kClusterMapFileName, wal::kManifestName}) {
     if (name == atomic_name || name == atomic_name + kSecondCopySuffix) return true;

@@ -1,6 +1,6 @@
 """What holds in the cases that `admin recover-shard` cannot prevent. See docs/guarantees.md."""
 
-from disaster import remove_nodes_and_start_others, wait_until_maps_are_stored
+from disaster import remove_nodes_and_start_others
 from local_cluster import run_program, wait_until
 
 RECOVER_ALL = ["admin", "recover-shard", 0, 1, 2, 3]
@@ -39,7 +39,6 @@ def test_report_asks_to_repeat_a_revocation_that_only_lost_nodes_knew(create_clu
                                                            f":{cluster.get_node_port(3)}"))
     revoke = ["credentials", "revoke", config_path.with_suffix(".pem"), "--timeout", 60]
     cluster.run("admin", "check")
-    wait_until_maps_are_stored(cluster, tmp_path)
     cluster.stop_nodes(3)
     cluster.run(*revoke)
     remove_nodes_and_start_others(cluster, [1, 2])

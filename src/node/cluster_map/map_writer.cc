@@ -5,24 +5,38 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/check.h"
 #include "node/node_files.h"
 
 namespace ridgeway {
 namespace {
 
+// Release 0.2.0 reads no log, and would start from an old map.
+constexpr uint32_t kMapLogFeatureVersion = 6;
+// Both copies of the map then take no more writes than the log.
+constexpr uint64_t kLogBytesPerMapByte = 2;
 constexpr size_t kMaxUnsavedDeltaCount = 4096;
 constexpr Duration kWriteIntervalPerNode = 5ms;
 constexpr Duration kMinWriteInterval = 100ms;
 constexpr Duration kMaxWriteInterval = 5s;
 
-Status ApplyDeltasToFile(FileSystem& file_system, const std::vector<pb::MapDelta>& deltas) {
-  Result<ClusterMap> map = LoadClusterMap(file_system);
-  if (!map.ok()) return map.status();
-  if (map->version() + 1 != deltas.front().version()) {
-    return Status(ErrorCode::kCorruption, "the cluster map file has an unexpected version");
-  }
-  for (const pb::MapDelta& delta : deltas) map->ApplyDelta(delta);
-  return SaveClusterMap(file_system, map->CreateSnapshot());
+// Leaves out the fields that change routinely. The others include the revocations and the version.
+std::string SerializeCriticalSettings(pb::ClusterSettings settings) {
+  settings.clear_min_issue_time_us();
+  settings.clear_lineage();
+  return settings.SerializeAsString();
+}
+
+struct WriteResult {
+  Status status;
+  uint64_t snapshot_bytes = 0;
+};
+
+WriteResult WriteSnapshot(FileSystem& file_system, const ClusterMap& map, MapLog& log) {
+  const pb::MapDelta snapshot = map.CreateSnapshot();
+  Status status = SaveClusterMap(file_system, snapshot);
+  if (status.ok()) log.Reset(map);
+  return {std::move(status), snapshot.ByteSizeLong()};
 }
 
 }  // namespace
@@ -33,19 +47,49 @@ MapWriter::MapWriter(const NodeRuntime& runtime, const ClusterMap& map,
       map_(map),
       identity_(identity),
       is_identity_unsaved_(identity.has_initial_settings()),
+      log_(std::make_shared<MapLog>(runtime.file_system)),
       timer_(runtime.loop) {
   identity_.clear_initial_settings();
 }
 
+void MapWriter::OnMapLoaded() {
+  has_stored_map_ = true;
+  shard_count_ = map_.GetShardCount();
+}
+
+// Also true for the first change after a start, when `max_log_bytes_` is 0.
+bool MapWriter::RequiresSnapshot(const pb::MapDelta& change) {
+  bool is_critical = false;
+  for (const pb::MapChange& record : change.changes()) {
+    is_critical |= record.node().is_revoked();
+    if (!record.has_settings()) continue;
+    const std::string settings = SerializeCriticalSettings(record.settings());
+    is_critical |= std::exchange(critical_settings_, settings) != settings;
+  }
+  log_bytes_ += change.ByteSizeLong();
+  return is_critical || map_.GetFeatureVersion() < kMapLogFeatureVersion ||
+         log_bytes_ >= max_log_bytes_ || unsaved_deltas_.size() >= kMaxUnsavedDeltaCount;
+}
+
 void MapWriter::OnMapChanged(const pb::MapDelta& change, bool is_snapshot) {
-  needs_snapshot_ |=
-      is_snapshot || change.version() == 1 || unsaved_deltas_.size() >= kMaxUnsavedDeltaCount;
+  needs_snapshot_ |= RequiresSnapshot(change) || is_snapshot;
   if (!needs_snapshot_) unsaved_deltas_.push_back(change);
+  // `admin recover-shard` recovers only a shard that a survivor's map has.
+  if (std::exchange(shard_count_, map_.GetShardCount()) < map_.GetShardCount()) ExpediteWrite();
   ScheduleWrite();
 }
 
 void MapWriter::ExpediteWrite() {
-  if (timer_.IsRunning()) timer_.Start(Duration(0), [this] { Write(); });
+  is_expedited_ = HasUnsavedChanges() || IsRewriteDue();
+  timer_.Cancel();
+  ScheduleWrite();
+}
+
+decltype(FileCheck::run_step) MapWriter::CreateLogCheck() const {
+  return [log = log_]() -> Result<bool> {
+    RIDGEWAY_RETURN_IF_ERROR(log->Verify());
+    return false;
+  };
 }
 
 void MapWriter::RewriteFiles(const std::string& damaged_name, AttemptCallback on_attempt) {
@@ -63,35 +107,44 @@ void MapWriter::ScheduleWrite() {
                                 ? kMaxWriteInterval
                                 : std::clamp<Duration>(kWriteIntervalPerNode * map_.nodes().size(),
                                                        kMinWriteInterval, kMaxWriteInterval);
-  timer_.Start(std::max(last_write_time_ + interval - runtime_.loop.Now(), Duration(0)),
-               [this] { Write(); });
+  const Duration delay = std::max(last_write_time_ + interval - runtime_.loop.Now(), Duration(0));
+  timer_.Start(is_expedited_ ? Duration(0) : delay, [this] { Write(); });
 }
 
 void MapWriter::Write() {
   is_writing_ = true;
   std::optional<ClusterMap> snapshot;
-  if (std::exchange(needs_snapshot_, false) || IsRewriteDue()) snapshot = map_;
+  if (std::exchange(needs_snapshot_, false) || IsRewriteDue()) {
+    snapshot = map_;
+    log_bytes_ = 0;
+    critical_settings_ = SerializeCriticalSettings(map_.settings());
+  }
+  const bool is_snapshot = snapshot.has_value();
   std::optional<pb::NodeIdentity> identity;
   if (is_identity_unsaved_ || IsRewriteDue()) identity = identity_;
   std::vector<pb::MapDelta> deltas = std::exchange(unsaved_deltas_, {});
-  auto status = std::make_shared<Status>();
+  auto result = std::make_shared<WriteResult>();
   runtime_.loop.RunInBackground(
-      BackgroundExecutor::kBulk,
-      [&file_system = runtime_.file_system, deltas = std::move(deltas),
-       snapshot = std::move(snapshot), identity = std::move(identity), status]() mutable {
-        *status = snapshot ? SaveClusterMap(file_system, snapshot->CreateSnapshot())
-                           : ApplyDeltasToFile(file_system, deltas);
+      std::exchange(is_expedited_, false) ? BackgroundExecutor::kRecovery
+                                          : BackgroundExecutor::kBulk,
+      [&file_system = runtime_.file_system, log = log_, deltas = std::move(deltas),
+       snapshot = std::move(snapshot), identity = std::move(identity), result]() mutable {
+        *result = snapshot ? WriteSnapshot(file_system, *snapshot, *log)
+                           : WriteResult{log->Append(deltas)};
         deltas.clear();  // Otherwise the event loop would free them.
-        if (status->ok() && identity) *status = SaveIdentity(file_system, *identity);
+        if (result->status.ok() && identity) result->status = SaveIdentity(file_system, *identity);
       },
-      guard_.Wrap([this, status, version = map_.version(),
+      guard_.Wrap([this, result, is_snapshot, version = map_.version(),
                    callbacks = std::exchange(rewrite_callbacks_, {})]() mutable {
+        const Status& status = result->status;
         is_writing_ = false;
-        has_failed_ = !status->ok();
+        // On a full disk, the map can still be overwritten in place.
+        has_failed_ = !status.ok() && is_snapshot;
         last_write_time_ = runtime_.loop.Now();
-        for (auto& [name, on_attempt] : callbacks) on_attempt(*status);
-        if (has_failed_) {
-          spdlog::warn("event=map_write_failed error=[{}]", status->ToString());
+        if (is_snapshot) max_log_bytes_ = kLogBytesPerMapByte * result->snapshot_bytes;
+        for (auto& [name, on_attempt] : callbacks) on_attempt(status);
+        if (!status.ok()) {
+          spdlog::warn("event=map_write_failed error=[{}]", status.ToString());
           needs_snapshot_ = true;
           rewrite_callbacks_.merge(callbacks);
         } else {

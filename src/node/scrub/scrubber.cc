@@ -117,6 +117,8 @@ std::vector<FileCheck> Scrubber::CreateFileChecks() {
   AddAtomicFileChecks(runtime_.file_system, kIdentityFileName, repair_file, checks);
   if (map_writer_.HasStoredMap()) {
     AddAtomicFileChecks(runtime_.file_system, kClusterMapFileName, repair_file, checks);
+    checks.push_back(
+        {0, map_writer_.CreateLogCheck(), std::bind_front(repair_file, kMapLogFileName)});
   }
   return checks;
 }
