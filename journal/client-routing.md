@@ -23,7 +23,7 @@ up to 1,024 routes is thus one scope and one query. Encodings are cached until t
 Measured in the unit tests: 500 partitions need 1 query and no redirect; 6,001 routes, nearly all below one
 child of the root, need at most 30 queries of under 20 KiB each.
 
-Scopes were later cut by their size in bytes, which halved the queries; see [cache misses](client-cache-misses.md).
+Scopes were later cut by their size in bytes, which halved the queries; see [cache misses](client-cache-misses.md). [Cold clients](design/cold-clients.md) has their present form.
 
 A 64-bit hash stands for the prefix, on the wire and in the cache (48 bytes for a directory with one fragment).
 A collision is a wrong hint and costs redirects.

@@ -14,7 +14,7 @@ namespace ridgeway {
 //   seeds = ["10.0.0.1:7000", "meta2.example.com:7000"]
 //   credentials = "admin.pem"    # Relative to the directory of client.toml.
 //   timeout_s = 10.0             # Optional, like the keys below.
-//   max_cached_routes = 65536
+//   max_cached_routes = 262144
 //   max_cached_entries = 65536
 //   force_tcp = false
 //   tickets_per_handshake = 256
@@ -27,7 +27,7 @@ struct ClientConfig {
   // Bounds each operation with all its retries; for a batch each item, for a scan each page.
   std::chrono::nanoseconds timeout = std::chrono::seconds(10);
 
-  size_t max_cached_routes = 65536;
+  size_t max_cached_routes = 262144;
   size_t max_cached_entries = 65536;  // For lookups with max_staleness.
 
   // Sends everything over TCP from the start. Without it, a client finds out that UDP is blocked

@@ -19,6 +19,13 @@ namespace ridgeway {
 using PrefixHash = uint64_t;
 inline constexpr PrefixHash kRootPrefixHash = 0;
 
+// What a client keeps of a PrefixHash. With 100,000 routes, one in 700,000 other prefixes collides.
+using PrefixKey = uint64_t;
+inline constexpr int kPrefixKeyBitCount = 36;
+constexpr PrefixKey GetPrefixKey(PrefixHash hash) {
+  return hash & ((PrefixKey{1} << kPrefixKeyBitCount) - 1);
+}
+
 struct PathPrefix {
   // Returns the hash that selects among the fragments of this prefix.
   NameHash HashNextName(uint64_t hash_seed, NameHash whole_path_hash) const {

@@ -2,14 +2,20 @@
 
 namespace ridgeway {
 
-FragmentList& PrefixTable::FindOrAddFragments(PrefixHash prefix_hash) {
+PrefixTable::Directory& PrefixTable::FindOrAddDirectory(PrefixHash prefix_hash) {
   if (const size_t index = FindIndex(prefix_hash); index != kAbsent) {
-    return directories_[index].fragments;
+    return directories_[index];
   }
   if (directories_.size() == GetCapacity()) Rehash();
-  directories_.push_back({prefix_hash});
+  directories_.push_back({GetPrefixKey(prefix_hash)});
   AddSlot(directories_.size() - 1);
-  return directories_.back().fragments;
+  return directories_.back();
+}
+
+void PrefixTable::RemoveGenerationsBefore(uint32_t generation) {
+  std::erase_if(directories_,
+                [&](const Directory& directory) { return directory.generation < generation; });
+  Rehash();
 }
 
 void PrefixTable::Clear() {
@@ -18,7 +24,7 @@ void PrefixTable::Clear() {
 }
 
 void PrefixTable::AddSlot(size_t index) {
-  const PrefixHash prefix_hash = directories_[index].prefix_hash;
+  const PrefixHash prefix_hash = directories_[index].key;
   uint32_t position = prefix_hash;
   while (slots_[position & mask_] != 0) ++position;
   slots_[position & mask_] = GetTag(prefix_hash) | (index + 1);

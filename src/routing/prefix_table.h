@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/prefetch.h"
@@ -8,14 +9,17 @@
 
 namespace ridgeway {
 
-// A hash table from a prefix hash to the fragments of that directory: an index with linear probing
-// over a dense array. Unlike a general hash map, it exposes each memory access of a lookup, so that
-// the cache misses of several lookups can overlap. A prefix that is absent, as most prefixes of a
-// path are, costs one cache line.
+// A hash table from the PrefixKey of a prefix hash to the fragments of that directory: an index
+// with linear probing over a dense array. Unlike a general hash map, it exposes each memory access
+// of a lookup, so that the cache misses of several lookups can overlap. A prefix that is absent, as
+// most prefixes of a path are, costs one cache line.
 class PrefixTable {
  public:
+  static constexpr int kGenerationBitCount = 64 - kPrefixKeyBitCount;
+
   struct Directory {
-    PrefixHash prefix_hash = 0;
+    PrefixKey key : kPrefixKeyBitCount = 0;
+    uint64_t generation : kGenerationBitCount = 0;  // See RouteCache.
     FragmentList fragments;
   };
 
@@ -39,14 +43,23 @@ class PrefixTable {
   }
 
   // Invalidates earlier results. Lists that are empty at the next rehash are removed.
-  FragmentList& FindOrAddFragments(PrefixHash prefix_hash);
+  Directory& FindOrAddDirectory(PrefixHash prefix_hash);
+  FragmentList& FindOrAddFragments(PrefixHash prefix_hash) {
+    return FindOrAddDirectory(prefix_hash).fragments;
+  }
+
+  std::span<const Directory> directories() const { return directories_; }
+
+  void RemoveGenerationsBefore(uint32_t generation);
 
   void Clear();
 
  private:
   static constexpr size_t kAbsent = SIZE_MAX;
 
-  uint32_t GetTag(PrefixHash prefix_hash) const { return prefix_hash >> 32 & ~mask_; }
+  uint32_t GetTag(PrefixHash prefix_hash) const {
+    return GetPrefixKey(prefix_hash) >> (kPrefixKeyBitCount - 32) & ~mask_;
+  }
 
   // Returns the first index in `directories_` that has the tag of `prefix_hash` and `is_match`.
   template <typename Predicate>
@@ -59,8 +72,9 @@ class PrefixTable {
   }
 
   size_t FindIndex(PrefixHash prefix_hash) const {
-    return Probe(prefix_hash,
-                 [&](size_t index) { return directories_[index].prefix_hash == prefix_hash; });
+    return Probe(prefix_hash, [&](size_t index) {
+      return directories_[index].key == GetPrefixKey(prefix_hash);
+    });
   }
 
   size_t GetCapacity() const { return (size_t{mask_} + 1) * max_load_percent_ / 100; }

@@ -6,16 +6,19 @@
 #include <cstdint>
 #include <tuple>
 
+#include "routing/route_hints.h"
 #include "routing/route_search.h"
 
 namespace ridgeway {
 
 // A client's routes, by the hash of their prefix, and the scopes for which it has had every
-// boundary. Nothing expires.
+// boundary. Nothing expires. Each scope starts a generation, which also gets the routes that are
+// inserted until the next. A full cache evicts the oldest generations, so a scope never outlives
+// one of its routes.
 class RouteCache {
  public:
   enum class Source : uint8_t {
-    kTable,  // Replaces only lower versions.
+    kTable,  // Replaces only lower versions and hints.
     kShard,  // Also replaces an equal version, and another directory under the same prefix.
   };
 
@@ -52,18 +55,39 @@ class RouteCache {
     return !withdrawn_routes_.empty() && withdrawn_routes_.contains(GetRouteId(choice));
   }
 
-  // Records that the routes of a pb::RouteScope were inserted.
-  void AddScope(PrefixHash prefix_hash, HashRange range);
+  // Calls `insert_route` for each route of `scope`, and then records the scope unless it is
+  // malformed.
+  void AddScope(const pb::RouteScope& scope,
+                absl::FunctionRef<void(PrefixHash, const CompactRoute&)> insert_route);
 
-  // Forgets everything if the cache exceeds its limit. Evicting single routes would falsify their
-  // scopes, whereas one query reloads a scope, and without its obsolete routes.
-  void ClearIfFull();
+  // If the cache exceeds its limit, frees a sixteenth of that.
+  void EvictIfFull();
   void Clear();
+
+  // True if scopes, rather than changes of routes, caused the last eviction.
+  bool IsTooSmall() const { return is_too_small_; }
+  bool HasScopes() const { return !scopes_.empty(); }
 
   size_t GetRouteCount() const { return route_count_; }
 
  private:
   using RouteId = std::tuple<PrefixHash, EntryId, uint64_t, ShardId>;
+
+  struct Scope {
+    HashRange range;
+    uint32_t generation = 0;
+  };
+
+  // The hashes of a directory's children that are covered.
+  struct Coverage {
+    size_t CountScopes() const { return entries.items().size() + descendants.items().size(); }
+
+    HashRangeMap<Scope> entries;
+    HashRangeMap<Scope> descendants;
+  };
+
+  void AddRange(HashRange range, HashRangeMap<Scope>& scopes) const;
+  uint32_t FindOldestRetainedGeneration() const;
 
   static RouteId GetRouteId(const RouteChoice& choice) {
     return {choice.prefix_hash, choice.route.directory_id, choice.route.version,
@@ -72,10 +96,13 @@ class RouteCache {
 
   PrefixTable routes_;
   bool is_fully_covered_ = false;
+  bool is_too_small_ = false;
+  uint32_t generation_ = 0;
   size_t max_route_count_;
   size_t route_count_ = 0;
   size_t scope_count_ = 0;
-  absl::flat_hash_map<PrefixHash, absl::InlinedVector<HashRange, 1>> scopes_;
+  size_t loaded_count_ = 0;  // The routes that scopes have added since the last eviction.
+  absl::flat_hash_map<PrefixHash, Coverage> scopes_;
   absl::flat_hash_set<RouteId> withdrawn_routes_;
 };
 

@@ -7,18 +7,6 @@
 namespace ridgeway {
 namespace {
 
-constexpr size_t kMaxScopeEncoderCount = 256;
-// Bounds the time of one route query. An encoder's last scope is partly empty, so it has several.
-constexpr size_t kMaxEncoderRouteCount = 16'384;
-constexpr int kNameHashBitCount = 32;
-
-// Big-endian, so that the order of the bytes is that of the hashes.
-void AppendOrderedHash(NameHash hash, std::string& output) {
-  for (int shift = kNameHashBitCount - 8; shift >= 0; shift -= 8) {
-    output.push_back(static_cast<char>(hash >> shift));
-  }
-}
-
 // The fields after the version only make the order total.
 auto GetPrecedence(const CompactRoute& route) {
   return std::tie(route.version, route.directory_id, route.shard);
@@ -28,11 +16,6 @@ void InsertByPrecedence(const CompactRoute& route, FragmentList& fragments) {
   fragments.Insert(route, [&](const CompactRoute& existing) {
     return GetPrecedence(existing) < GetPrecedence(route);
   });
-}
-
-// Returns the shortest prefix of `path` that is longer than `prefix`.
-std::string_view ExtendPrefix(std::string_view path, std::string_view prefix) {
-  return path.substr(0, path.find('/', prefix.size() + 1));
 }
 
 // A key may name the parent of the path that a request is about, so it is enough that `principal`
@@ -54,8 +37,9 @@ void RouteTable::PutRoute(const pb::Route& route) {
       reported_routes_[{route.shard(), route.directory_id(), route.first_hash()}] = route;
   Directory& directory = directories_[report.directory_id()];
   const auto [position, is_new] = boundaries_.try_emplace(report.prefix());
-  if (is_new) hash_ordered_boundaries_[EncodeHashOrderKey(report.prefix())] = &*position;
   Boundary& boundary = position->second;
+  boundary.prefix = position->first;
+  if (is_new) hash_ordered_boundaries_[EncodeHashOrderKey(report.prefix())] = &boundary;
   directory.reports[{report.first_hash(), report.shard()}] = &report;
   ++directory.report_counts[&boundary];
   boundary.directory_ids.insert(report.directory_id());
@@ -84,8 +68,10 @@ void RouteTable::RemoveRoute(ShardId shard, EntryId directory_id, NameHash first
 
 // A report under a directory's new prefix also hides the older reports under its former prefix.
 void RouteTable::InvalidateDirectory(const Directory& directory) {
-  scope_encoders_.clear();
-  for (const auto& [boundary, count] : directory.report_counts) boundary->fragments.reset();
+  for (const auto& [boundary, count] : directory.report_counts) {
+    boundary->fragments.reset();
+    scope_cache_.InvalidatePrefix(boundary->prefix);
+  }
 }
 
 // Returns the prefix of the report that `fragment` is a part of. That is the nearest one, unless
@@ -186,98 +172,6 @@ void RouteTable::AddRoutes(const RouteKey& key, const Principal& principal,
   for (pb::Route& route : FindFragments(prefix)) {
     *update.add_table_routes() = std::move(route);
   }
-}
-
-void RouteTable::AddRouteScope(const RouteKey& key, const Principal& principal,
-                               pb::RouteUpdate& update) const {
-  if (!IsCanonicalPath(key.directory)) return;
-  if (!principal.Permits(key.directory, Access::kRead)) return AddRoutes(key, principal, update);
-  for (std::string_view prefix = "/";; prefix = ExtendPrefix(key.directory, prefix)) {
-    if (!principal.Permits(prefix, Access::kRead)) continue;
-    const NameHash hash = GetFragmentHash(hash_seed_, key, prefix);
-    const ScopeEncoder& encoder = GetScopeEncoder({prefix, hash});
-    const std::optional<HashRange> range = encoder.FindRange(hash);
-    if (range || prefix.size() == key.directory.size()) {
-      *update.mutable_scope() = encoder.GetScope(range);
-      return;
-    }
-  }
-}
-
-// In the order of these keys, the boundaries below a hash range of any directory are adjacent.
-std::string RouteTable::EncodeHashOrderKey(std::string_view path) const {
-  std::string key;
-  for (std::string_view prefix = "/"; prefix.size() < path.size();) {
-    prefix = ExtendPrefix(path, prefix);
-    AppendOrderedHash(HashName(hash_seed_, GetBaseName(prefix)), key);
-    key.append(GetBaseName(prefix)).push_back('/');
-  }
-  return key;
-}
-
-// Returns the widest aligned range around `key.hash` with at most kMaxEncoderRouteCount routes
-// below it, and appends their boundaries to `descendants`. The range is empty if that one hash has
-// more.
-HashRange RouteTable::CollectDescendants(const RouteKey& key,
-                                         std::vector<ScopeEncoder::Boundary>& descendants) const {
-  const std::string directory_key = EncodeHashOrderKey(key.directory);
-  size_t route_count = 0;
-  const auto try_append = [&](HashRange range) {
-    const size_t initial_size = descendants.size();
-    std::string first_key = directory_key;
-    AppendOrderedHash(range.first, first_key);
-    for (auto position = hash_ordered_boundaries_.lower_bound(first_key);
-         position != hash_ordered_boundaries_.end() && position->first.starts_with(directory_key) &&
-         route_count <= kMaxEncoderRouteCount;
-         ++position) {
-      const auto& [prefix, boundary] = *position->second;
-      const NameHash child_hash = GetFragmentHash(hash_seed_, {prefix}, key.directory);
-      if (child_hash > range.last) break;
-      descendants.push_back(
-          {child_hash, HashPrefix(prefix), GetFragments(prefix, boundary).items()});
-      route_count += descendants.back().fragments.size();
-    }
-    if (route_count > kMaxEncoderRouteCount) descendants.resize(initial_size);
-    return route_count <= kMaxEncoderRouteCount;
-  };
-  HashRange range{key.hash, key.hash};
-  if (!try_append(range)) return {.first = 1, .last = 0};
-  for (int bit_index = 0; bit_index < kNameHashBitCount; ++bit_index) {
-    const NameHash bit = NameHash{1} << bit_index;
-    if (!try_append({range.first ^ bit, range.last ^ bit})) break;
-    range = {range.first & ~bit, range.last | bit};
-  }
-  return range;
-}
-
-const ScopeEncoder& RouteTable::GetScopeEncoder(const RouteKey& key) const {
-  const std::string_view directory = key.directory;
-  std::pair cache_key(std::string(directory), key.hash);
-  if (const auto cached = scope_encoders_.lower_bound(cache_key);
-      cached != scope_encoders_.end() && cached->first.first == directory &&
-      (cached->first.second == key.hash || cached->second.GetBounds().Contains(key.hash))) {
-    return cached->second;
-  }
-  std::vector<ScopeEncoder::Boundary> enclosing;
-  if (const auto boundary = boundaries_.find(directory); boundary != boundaries_.end()) {
-    enclosing.push_back(
-        {0, HashPrefix(directory), GetFragments(directory, boundary->second).items()});
-  }
-  const std::optional<pb::Route> owner =
-      IsRootPath(directory) ? std::nullopt : FindRoute(GetEntryRouteKey(hash_seed_, directory));
-  if (owner) {
-    const FragmentList& fragments = GetFragments(owner->prefix(), boundaries_.at(owner->prefix()));
-    enclosing.push_back({0, HashPrefix(owner->prefix()), {fragments.Find(owner->first_hash()), 1}});
-  }
-
-  std::vector<ScopeEncoder::Boundary> descendants;
-  const HashRange bounds = CollectDescendants(key, descendants);
-  cache_key.second = std::max(bounds.last, key.hash);
-  if (scope_encoders_.size() >= kMaxScopeEncoderCount) scope_encoders_.clear();
-  return scope_encoders_
-      .try_emplace(std::move(cache_key), directory, bounds, std::move(enclosing),
-                   std::move(descendants))
-      .first->second;
 }
 
 }  // namespace ridgeway

@@ -13,10 +13,15 @@
 #include "protocol/frame.h"
 #include "protocol/route.pb.h"
 #include "routing/fragment_list.h"
-#include "routing/scope_encoder.h"
+#include "routing/route_hints.h"
+#include "routing/scope_cache.h"
 #include "runtime/principal.h"
 
 namespace ridgeway {
+
+// Limits of a scope, in routes. Each fragment after a directory's first counts half.
+inline constexpr uint32_t kMaxScopeRouteCount = 1200;
+inline constexpr uint32_t kSmallScopeRouteCount = 16;  // The reply fits one datagram.
 
 // A node's copy of the routes of all shards. Shards report independently, so their routes may
 // overlap or leave gaps. The table keeps every report as it is, and its queries resolve overlaps to
@@ -24,7 +29,7 @@ namespace ridgeway {
 // resolves to the ancestor's route. Not thread-safe, in its const methods either.
 class RouteTable {
  public:
-  explicit RouteTable(uint64_t hash_seed = 0) : hash_seed_(hash_seed) {}
+  explicit RouteTable(uint64_t hash_seed = 0) : hash_seed_(hash_seed), scope_cache_(hash_seed) {}
 
   // Adds `route` to the routes of route.shard(), in place of the one with the same directory id and
   // first hash. Ignores a route with a malformed prefix, range or shard.
@@ -56,16 +61,17 @@ class RouteTable {
   void AddRoutes(const RouteKey& key, const Principal& principal, pb::RouteUpdate& update) const;
 
   // For the reply to a pb::RouteQuery, instead of AddRoutes: sets `update.scope` to the largest
-  // part of the namespace around `key` that `principal` may read and whose routes fit one reply.
-  // The encoding is cached until the table changes. The caller must add the locations of
-  // `update.scope.shards`.
-  void AddRouteScope(const RouteKey& key, const Principal& principal,
-                     pb::RouteUpdate& update) const;
+  // part of the namespace around `key` that `principal` may read and whose routes fit the limit.
+  // `max_route_count` is that of the query, and is rounded to one of the two limits. The caller
+  // must add the locations of `update.scope.shards`, of which the first owns `key`.
+  void AddRouteScope(const RouteKey& key, const Principal& principal, pb::RouteUpdate& update,
+                     uint32_t max_route_count = 0) const;
 
  private:
   using ReportKey = std::tuple<ShardId, EntryId, NameHash>;
 
   struct Boundary {
+    std::string_view prefix;  // Its key in `boundaries_`.
     std::set<EntryId> directory_ids;
     mutable std::optional<FragmentList> fragments;  // Resolved on demand.
   };
@@ -81,19 +87,20 @@ class RouteTable {
   const std::string& GetReportedPrefix(const CompactRoute& fragment) const;
   const FragmentList& GetFragments(std::string_view prefix, const Boundary& boundary) const;
   std::string EncodeHashOrderKey(std::string_view path) const;
-  HashRange CollectDescendants(const RouteKey& key,
-                               std::vector<ScopeEncoder::Boundary>& descendants) const;
-  const ScopeEncoder& GetScopeEncoder(const RouteKey& key) const;
+  std::optional<HashRange> CollectDescendants(const RouteKey& key, uint32_t max_route_count,
+                                              std::span<const CompactRoute> counted_fragments,
+                                              std::vector<const Boundary*>& descendants) const;
+  ScopeCache::Entry EncodeScope(const RouteKey& key, uint32_t max_route_count,
+                                bool permits_hints) const;
+  void AddScopeOwners(const RouteKey& key, std::string_view directory, pb::RouteScope& scope) const;
 
   uint64_t hash_seed_;
   std::map<ReportKey, pb::Route> reported_routes_;
   std::map<EntryId, Directory> directories_;
   std::map<std::string, Boundary, std::less<>> boundaries_;
   // By EncodeHashOrderKey.
-  absl::btree_map<std::string, const std::pair<const std::string, Boundary>*>
-      hash_ordered_boundaries_;
-  // By directory, and by the last hash that the encoder covers.
-  mutable std::map<std::pair<std::string, NameHash>, ScopeEncoder> scope_encoders_;
+  absl::btree_map<std::string, const Boundary*> hash_ordered_boundaries_;
+  mutable ScopeCache scope_cache_;
 };
 
 }  // namespace ridgeway

@@ -1,11 +1,14 @@
 #include "client/routing/router.h"
 
+#include <set>
+
 #include "base/coverage.h"
 #include "base/injected_bug.h"
 #include "base/path.h"
 #include "base/prefetch.h"
 #include "client/routing/shared_scopes.h"
 #include "routing/announced_routes.h"
+#include "routing/packed_locations.h"
 #include "routing/route_feed.h"
 #include "routing/route_table.h"
 
@@ -132,13 +135,18 @@ pb::RouteQuery Router::MakeQuery(const Call& call) const {
   pb::RouteQuery query;
   // Only the admin role may send a longer query. An ancestor's shard redirects the call.
   constexpr size_t kMaxDirectoryBytes = kMaxRequestFrameBytes - 256;
-  std::string_view directory = key.directory;
+  // Without the seed, the node must hash the last name.
+  std::string_view directory = has_hash_seed_ ? key.directory : call.request.path;
   if (directory.size() > kMaxDirectoryBytes) {
     directory = directory.substr(0, directory.rfind('/', kMaxDirectoryBytes));
   }
   query.set_directory(directory.data(), directory.size());
   query.set_hash(key.hash);
   query.set_shard(call.progress.route.route.shard);
+  // The first answer must not wait for routes that the client may never use. And a cache that is
+  // too small for the table would evict most of a large scope unused.
+  query.set_max_scope_route_count(
+      cache_.HasScopes() && !cache_.IsTooSmall() ? kMaxScopeRouteCount : kSmallScopeRouteCount);
   return query;
 }
 
@@ -177,7 +185,7 @@ void Router::ApplySharedScope(pb::RouteUpdate update) {
   for (pb::GroupLocation& location : *update.mutable_groups()) {
     if (FindChannel(location.group()) != nullptr) location.Clear();  // Ours may be newer.
   }
-  cache_.ClearIfFull();
+  cache_.EvictIfFull();
   ApplyLocations(update, kControllerGroup);
   ApplyScope(update.scope());
   // The next replies then bring the changes since the scope was stored.
@@ -212,8 +220,40 @@ void Router::RecheckRoute(const Call& call) {
   SendQuery(std::move(query), nullptr, kOptionalQueryTimeout);
 }
 
+std::string Router::ListLocatedShards() {
+  std::string bitmap;
+  for (ShardId shard = kFirstShard; shard < channels_.size(); ++shard) {
+    if (FindChannel(shard) != nullptr) AddToShardBitmap(shard, bitmap);
+  }
+  return bitmap;
+}
+
+// Another process lacks the locations that the node has left out for this one.
+void Router::ShareScope(pb::RouteUpdate update) {
+  std::set<ShardId> shards;
+  const auto add_shard = [&](PrefixHash, const CompactRoute& route) { shards.insert(route.shard); };
+  DecodePackedRoutes(update.scope().packed_routes(), add_shard);
+  DecodeRouteHints(update.scope().packed_hints(), add_shard);
+  for (const pb::GroupLocation& location : update.groups()) shards.erase(location.group());
+  for (const ShardId shard : shards) {
+    const ShardChannel* const channel = FindChannel(shard);
+    if (channel == nullptr) continue;
+    pb::GroupLocation& location = *update.add_groups();
+    location.set_group(shard);
+    for (const Address& address : channel->replicas.addresses()) {
+      pb::ReplicaLocation& replica = *location.add_replicas();
+      replica.set_node(location.replicas_size());
+      replica.set_address(address.ToString());
+      if (address == channel->replicas.GetLeader()) location.set_leader(replica.node());
+    }
+  }
+  StoreSharedScope(update, *host_cache_);
+}
+
 void Router::SendQuery(pb::RouteQuery query, Call* waiting_call, Duration timeout) {
   if (std::exchange(is_querying_, true)) return;
+  if (!query.directory().empty() && !query.omit_scope())
+    query.set_located_shards(ListLocatedShards());
   pb::ControlRequest request;
   *request.mutable_route_query() = std::move(query);
   const Dispatcher* const owner = waiting_call != nullptr ? waiting_call->owner : nullptr;
@@ -222,12 +262,13 @@ void Router::SendQuery(pb::RouteQuery query, Call* waiting_call, Duration timeou
       [this, call = waiting_call, owner, request,
        sent_at = loop_.Now()](Result<pb::ControlReply> reply) {
         if (!reply.ok() || !reply->has_routes()) return EndQuery(false);
+        UnpackLocations(*reply->mutable_routes());
         const pb::RouteUpdate& update = reply->routes();
         ApplyHashSeed(update.hash_seed());
         if (host_cache_ != nullptr && update.has_scope() && loop_.Now() - sent_at < kMaxReplyAge) {
-          StoreSharedScope(update, *host_cache_);
+          ShareScope(update);
         }
-        cache_.ClearIfFull();
+        cache_.EvictIfFull();
         ApplyIssueTime(update, sent_at);
         ApplyLocations(update, kControllerGroup);
         if (update.has_scope()) ApplyScope(update.scope());
@@ -295,12 +336,9 @@ bool Router::ApplyLocations(const pb::RouteUpdate& update, ShardId redirecting_s
 
 void Router::ApplyScope(const pb::RouteScope& scope) {
   uint32_t changed_count = 0;
-  const bool is_valid = DecodePackedRoutes(scope.packed_routes(),
-                                           [&](PrefixHash prefix_hash, const CompactRoute& route) {
-                                             if (InsertTableRoute(prefix_hash, route))
-                                               ++changed_count;
-                                           });
-  if (is_valid) cache_.AddScope(scope.prefix_hash(), {scope.first_hash(), scope.last_hash()});
+  cache_.AddScope(scope, [&](PrefixHash prefix_hash, const CompactRoute& route) {
+    if (InsertTableRoute(prefix_hash, route)) ++changed_count;
+  });
   redirect_count_ = 0;
   reload_threshold_ =
       std::clamp(changed_count >= reload_threshold_ ? reload_threshold_ / 2 : reload_threshold_ * 2,
@@ -310,8 +348,10 @@ void Router::ApplyScope(const pb::RouteScope& scope) {
 bool Router::InsertTableRoute(PrefixHash prefix_hash, const CompactRoute& route) {
   const bool is_rejected =
       std::ranges::any_of(rejected_routes_, [&](const RejectedRoute& rejected) {
-        return rejected.choice.prefix_hash == prefix_hash && loop_.Now() < rejected.expires_at &&
-               HaveSameOwner(rejected.choice.route, route) &&
+        const CompactRoute& denied = rejected.choice.route;
+        return GetPrefixKey(rejected.choice.prefix_hash) == GetPrefixKey(prefix_hash) &&
+               loop_.Now() < rejected.expires_at &&
+               (IsHint(route) ? denied.shard == route.shard : HaveSameOwner(denied, route)) &&
                route.range.Contains(rejected.choice.hash);
       });
   return !is_rejected && cache_.InsertRoute(prefix_hash, route, RouteCache::Source::kTable);
@@ -339,7 +379,7 @@ void Router::ApplyFeed(const Reply& reply) {
   // Announced routes come without a new position.
   if (reply.feed_position == 0 || reply.feed_position < feed_position_) return;
   feed_position_ = reply.feed_position;
-  cache_.ClearIfFull();
+  cache_.EvictIfFull();
   DecodePackedRoutes(reply.feed_routes, [&](PrefixHash prefix_hash, const CompactRoute& route) {
     if (route.directory_id == kWriteHoldId) {
       write_holds_.Renew(prefix_hash, route.shard, loop_.Now(), route.version);
@@ -358,7 +398,7 @@ bool Router::ApplyReply(Call& call, const Reply& reply) {
     update.Clear();
   }
   if (update.hash_seed() != 0) ApplyHashSeed(update.hash_seed());
-  cache_.ClearIfFull();
+  cache_.EvictIfFull();
   ApplyIssueTime(update, call.binding.sent_at);
   const bool names_leader = ApplyLocations(update, reply.disposition == Disposition::kNotLeader
                                                        ? call.binding.channel->shard

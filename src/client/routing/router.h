@@ -74,6 +74,8 @@ class Router {
   void ScheduleHoldExpiry();
   bool CheckClock();
   pb::RouteQuery MakeQuery(const Call& call) const;
+  std::string ListLocatedShards();
+  void ShareScope(pb::RouteUpdate update);
   void SendQuery(pb::RouteQuery query, Call* waiting_call, Duration timeout);
   void EndQuery(bool is_useful);
   bool QueryHostCache(Call& call);

@@ -11,7 +11,8 @@
 namespace ridgeway {
 namespace {
 
-constexpr std::string_view kIndexName = "scopes";
+// Release 0.2.0, which decodes no hints, uses other names.
+constexpr std::string_view kIndexName = "scopes-v6";
 constexpr size_t kSlotCount = 64;
 
 struct ScopeId {
@@ -39,7 +40,7 @@ bool CoversPath(const ScopeId& scope, uint64_t hash_seed, const PathPrefixes& pr
   });
 }
 
-std::string GetSlotName(size_t slot) { return fmt::format("scope-{}", slot); }
+std::string GetSlotName(size_t slot) { return fmt::format("scope-v6-{}", slot); }
 
 // Returns an empty string unless there is a recent record.
 std::string LoadRecentValue(HostCache& cache, std::string_view name) {
@@ -63,6 +64,9 @@ std::optional<pb::RouteUpdate> LoadSharedScope(HostCache& cache, std::string_vie
     pb::RouteUpdate update;
     if (update.ParseFromString(LoadRecentValue(cache, GetSlotName(slot))) && update.has_scope() &&
         CoversPath(GetScopeId(update.scope()), update.hash_seed(), prefixes)) {
+      // The hash of the name is unknown here.
+      if (update.scope().is_range_limited() && update.scope().prefix_hash() == prefixes.back().hash)
+        continue;
       return update;
     }
   }
@@ -70,6 +74,7 @@ std::optional<pb::RouteUpdate> LoadSharedScope(HostCache& cache, std::string_vie
 }
 
 void StoreSharedScope(const pb::RouteUpdate& update, HostCache& cache) {
+  if (update.scope().omits_descendants()) return;
   ScopeIndex index = LoadIndex(cache);
   if (index.hash_seed != update.hash_seed()) index = {.hash_seed = update.hash_seed()};
   const ScopeId id = GetScopeId(update.scope());

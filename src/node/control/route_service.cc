@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/path.h"
+#include "routing/packed_locations.h"
 
 namespace ridgeway {
 namespace {
@@ -12,6 +13,18 @@ constexpr size_t kRoutePageBytes = 128 << 10;
 
 Status CreateNotServingError() {
   return Status(ErrorCode::kUnavailable, "this node does not know the cluster's shards yet");
+}
+
+void AddMissingLocations(const MapCopy& copy, ShardId shard, std::string_view located_shards,
+                         pb::RouteUpdate& update) {
+  if (update.has_scope()) {
+    auto& shards = *update.mutable_scope()->mutable_shards();
+    const auto is_located = [&](ShardId named) { return IsInShardBitmap(named, located_shards); };
+    shards.erase(std::remove_if(shards.begin(), shards.end(), is_located), shards.end());
+  }
+  copy.AddLocations(shard, update);
+  PackLocations(update);
+  if (update.has_scope()) update.mutable_scope()->clear_shards();
 }
 
 }  // namespace
@@ -29,12 +42,16 @@ Result<pb::ControlReply> AnswerRouteQuery(const MapCopy& copy, const Principal& 
     if (query.omit_scope()) {
       copy.route_table().AddRoutes(key, principal, update);
     } else {
-      copy.route_table().AddRouteScope(key, principal, update);
+      copy.route_table().AddRouteScope(key, principal, update, query.max_scope_route_count());
     }
   } else {
     return Status(ErrorCode::kInvalidArgument, "the directory of a route query is not canonical");
   }
-  copy.AddLocations(shard, update);
+  if (query.max_scope_route_count() == 0) {
+    copy.AddLocations(shard, update);
+  } else {
+    AddMissingLocations(copy, shard, query.located_shards(), update);
+  }
   if (query.includes_shard_count()) update.set_shard_count(copy.map().GetShardCount());
   update.set_feature_version(copy.map().GetFeatureVersion());
   update.set_feed_position(copy.GetRouteFeed().GetEndPosition());

@@ -1,6 +1,7 @@
 #include "shard/load/split_planner.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <map>
 
@@ -77,7 +78,8 @@ class SplitPlanner {
     directories_[directory.parent_index].weights[hash] += weight;
   }
 
-  // Cuts midway between two sampled hashes, where the weight so far is nearest to an even share.
+  // Cuts between two sampled hashes, where the weight so far is nearest to an even share. The cut
+  // has as many trailing zero bits as possible, which a route hint leaves out.
   void CutRange(const HeavyDirectory& directory, HashRange range, double remaining_weight) {
     auto remaining_count = std::lround(remaining_weight / piece_weight_);
     double weight = 0;
@@ -85,7 +87,7 @@ class SplitPlanner {
     for (const auto& [hash, child_weight] : directory.weights) {
       if (remaining_count > 1 && weight > 0 &&
           weight + child_weight / 2 > remaining_weight / remaining_count) {
-        const NameHash last_hash = previous_hash + (hash - previous_hash) / 2;
+        const NameHash last_hash = (hash & -std::bit_floor(hash ^ previous_hash)) - 1;
         AddPiece(directory.path, {range.first, last_hash}, weight);
         range.first = last_hash + 1;
         remaining_weight -= std::exchange(weight, 0);

@@ -5,6 +5,7 @@
 #include "base/attribute_block.h"
 #include "base/coverage.h"
 #include "base/errors.h"
+#include "routing/route_hints.h"
 #include "shard/serving/request_check.h"
 #include "shard/state/redirect.h"
 
@@ -66,6 +67,9 @@ void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, 
       partition->version == request.route.version) {
     partition = nullptr;
   }
+  // The hint has led to the right shard, and a correction would be larger than the answer.
+  if (request.route.directory_id == kHintDirectoryId && request.operation == Operation::kLookup)
+    partition = nullptr;
   if (std::exchange(corrected_frame_, &output) != &output || output.empty()) {
     frame_corrections_.clear();
   }
