@@ -25,11 +25,14 @@ follower for the leader: that is now intended, and saves it a timeout for each w
 ## Details
 
 - The unit is the IP address, not the client. A follower samples 32 writes, so it would never list each of a machine's 3,000 clients.
+- The first version missed the 500 ms on 2 of 9 seeds. Once one follower forwards, no write returns to the other, which therefore never began. So a follower that sees retries now also asks the leader,
+  at most every 30 ms, whether it has confirmed a report in the last 12 s. That also renews the forwarding once without a new detection.
+- It also counted only the hosts whose writes had returned, and missed a handover for 64 hosts, because forwarding ended the evidence first. Each host with a retry in the reported period now counts.
 - From 16 hosts on, the follower forwards for all, which bounds its table.
 - A limit on the cluster's handovers needs no controller: shard N may hand over only at the Nth quarter second of a cycle of the wall time. A wrong clock shifts one turn. With 384 shards a turn can be 96 s away;
   forwarding serves the clients meanwhile.
 
 ## Cost
 
-While a fault lasts, the affected writes take one more hop, and every 10 s some wait about 150 ms for a new report. A follower forwards at most 5,000 frames a second, so a few client hosts that write more
+While a fault lasts, the affected writes take one more hop, and every 20 s some wait about 250 ms for a new report. A follower forwards at most 5,000 frames a second, so a few client hosts that write more
 than twice that to a leader that they cannot reach are throttled, where a handover would have served them. A follower of 0.2.0 reports no host count, and so moves no upgraded leader.

@@ -20,8 +20,11 @@ constexpr uint64_t kMaxAppliedWritesPerRetry = 8;
 // After a stall, the leader may read the report before the writes that wait in its socket.
 constexpr Duration kDecisionDelay = 40ms;
 constexpr Duration kReportTimeout = 200ms;
+// A leader of release 0.2.0 would take a query for a report.
+constexpr uint32_t kQueryFeatureVersion = 6;
+constexpr Duration kQueryInterval = kWriteTimeoutSlack;
 constexpr Duration kForwardingDuration = 10s;
-// A follower repeats its report only once its forwarding has expired.
+// Outlasts the forwarding, so that a query can renew that once without a new report's delay.
 constexpr Duration kEvidenceLifetime = kForwardingDuration + 2s;
 constexpr Duration kHandoverDuration = 10s;
 constexpr size_t kMinHandoverHostCount = 16;
@@ -39,7 +42,6 @@ void UnansweredWriteReporter::ObserveFrame(const ClientOrigin& origin, std::stri
   }
   if (std::exchange(term_, context_.group.GetTerm()) != context_.group.GetTerm()) {
     writes_.clear();
-    unanswered_hosts_.clear();
     forwarding_expiries_.clear();
     general_forwarding_expiry_ = {};
   }
@@ -47,7 +49,13 @@ void UnansweredWriteReporter::ObserveFrame(const ClientOrigin& origin, std::stri
   while (!writes_.empty() && now - writes_.front().redirected_at > kMaxUnansweredDuration) {
     writes_.pop_front();
   }
-  if (writes_.empty()) unanswered_hosts_.clear();
+  RecordHost(origin.address.ip, now);
+  // Once another follower forwards, no write returns to this one.
+  if (!writes_.empty() && now >= next_query_at_ &&
+      context_.state.feature_version >= kQueryFeatureVersion) {
+    next_query_at_ = now + kQueryInterval;
+    SendReport(0ns, now - kMinUnansweredDuration);
+  }
   const RedirectedWrite write{request_.write_id, now, ++retry_count_,
                               context_.metrics.applied_write_count};
   const auto first = std::ranges::find_if(writes_, [&](const RedirectedWrite& other) {
@@ -65,28 +73,34 @@ void UnansweredWriteReporter::ObserveFrame(const ClientOrigin& origin, std::stri
           kMaxAppliedWritesPerRetry * (write.retry_count - first->retry_count)) {
     return;
   }
-  if (unanswered_hosts_.size() < kMinHandoverHostCount) unanswered_hosts_.insert(origin.address.ip);
-  if (now >= next_report_at_) SendReport(duration);
+  if (now < next_report_at_) return;
+  next_report_at_ = now + kMinUnansweredDuration;
+  SendReport(duration, first->redirected_at);
 }
 
-void UnansweredWriteReporter::SendReport(Duration unanswered_duration) {
-  const TimePoint now = context_.loop.Now();
-  next_report_at_ = now + kMinUnansweredDuration;
-  std::erase_if(forwarding_expiries_, [now](const auto& item) { return item.second <= now; });
-  std::set<HostAddress> hosts = std::exchange(unanswered_hosts_, {});
-  const size_t host_count =
-      hosts.size() + std::ranges::count_if(forwarding_expiries_, [&](const auto& item) {
-        return !hosts.contains(item.first);
-      });
+void UnansweredWriteReporter::RecordHost(const HostAddress& host, TimePoint now) {
+  last_retry_times_[host] = now;
+  if (last_retry_times_.size() <= kMinHandoverHostCount) return;
+  last_retry_times_.erase(std::ranges::min_element(last_retry_times_, {},
+                                                   [](const auto& item) { return item.second; }));
+}
+
+void UnansweredWriteReporter::SendReport(Duration unanswered_duration, TimePoint start_time) {
+  std::erase_if(forwarding_expiries_,
+                [this](const auto& item) { return item.second <= context_.loop.Now(); });
+  std::vector<HostAddress> hosts;
+  for (const auto& [host, time] : last_retry_times_) {
+    if (time >= start_time) hosts.push_back(host);
+  }
   pb::ShardRequest report;
   report.set_unanswered_writes_ms(unanswered_duration / 1ms);
-  report.set_unanswered_host_count(host_count);
+  report.set_unanswered_host_count(hosts.size());
   caller_.Call(context_.state.shard(), report, kReportTimeout,
-               [this, hosts = std::move(hosts), host_count](const pb::ShardReply& reply) {
+               [this, hosts = std::move(hosts)](const pb::ShardReply& reply) {
                  if (reply.outcome() != pb::ShardReply::OK) return;
                  RIDGEWAY_COVER("shard.follower_forwards_unanswered_writes");
                  const TimePoint expiry = context_.loop.Now() + kForwardingDuration;
-                 if (host_count >= kMinHandoverHostCount) {
+                 if (hosts.size() + forwarding_expiries_.size() >= kMinHandoverHostCount) {
                    general_forwarding_expiry_ = expiry;
                    return;
                  }
@@ -103,6 +117,11 @@ bool UnansweredWriteReporter::ForwardsWrites(const ClientOrigin& origin) const {
 
 void UnreachableLeaderHandover::OnReport(const pb::ShardRequest& report,
                                          ShardReplyCallback respond) {
+  if (report.unanswered_writes_ms() == 0) {
+    pb::ShardReply reply;
+    if (context_.loop.Now() >= confirmation_expiry_) reply.set_outcome(pb::ShardReply::CONFLICT);
+    return respond(reply);
+  }
   const TimePoint since = context_.loop.Now() - report.unanswered_writes_ms() * 1ms;
   auto decide = [this, since, host_count = report.unanswered_host_count(),
                  respond = std::move(respond)]() mutable {
@@ -110,8 +129,9 @@ void UnreachableLeaderHandover::OnReport(const pb::ShardRequest& report,
     if (since + kWriteTimeoutSlack < started_at_ ||
         write_delayed_at_ >= since - kMinUnansweredDuration) {
       reply.set_outcome(pb::ShardReply::CONFLICT);
-    } else if (host_count >= kMinHandoverHostCount) {
-      ScheduleHandover();
+    } else {
+      confirmation_expiry_ = context_.loop.Now() + kEvidenceLifetime;
+      if (host_count >= kMinHandoverHostCount) ScheduleHandover();
     }
     respond(reply);
   };

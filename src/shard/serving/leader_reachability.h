@@ -2,7 +2,6 @@
 
 #include <boost/circular_buffer.hpp>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "shard/coordination/shard_caller.h"
@@ -37,7 +36,10 @@ class UnansweredWriteReporter {
 
   static constexpr size_t kMaxWriteCount = 32;
 
-  void SendReport(Duration unanswered_duration);
+  void RecordHost(const HostAddress& host, TimePoint now);
+  // Forwards for the hosts with a retry since `start_time`, if the leader confirms. An
+  // `unanswered_duration` of 0 only asks whether it has recently confirmed another report.
+  void SendReport(Duration unanswered_duration, TimePoint start_time);
 
   const ShardContext& context_;
   ShardCaller caller_{context_};
@@ -45,7 +47,8 @@ class UnansweredWriteReporter {
   uint64_t term_ = 0;
   uint64_t retry_count_ = 0;  // In frames.
   TimePoint next_report_at_;
-  std::set<HostAddress> unanswered_hosts_;  // Since the last report.
+  TimePoint next_query_at_;
+  std::map<HostAddress, TimePoint> last_retry_times_;  // Of the latest hosts.
   std::map<HostAddress, TimePoint> forwarding_expiries_;
   TimePoint general_forwarding_expiry_;  // For all hosts.
   Request request_;                      // Only keeps its capacity between uses.
@@ -69,6 +72,7 @@ class UnreachableLeaderHandover {
   const ShardContext& context_;
   const TimePoint started_at_ = context_.loop.Now();  // An older report is about another leader.
   TimePoint write_delayed_at_ = TimePoint::min();
+  TimePoint confirmation_expiry_;
   TimePoint evidence_expiry_;
   Timer handover_timer_{context_.loop};
   CallbackGuard guard_;
