@@ -8,7 +8,6 @@
 namespace ridgeway {
 namespace {
 
-constexpr Duration kMinQueueDelay = 2ms;
 constexpr Duration kQueryInterval = 100ms;
 constexpr double kMinFrameRate = 1000;
 constexpr Duration kSampleLifetime = 2 * int{PeerLoadSampler::kSampleCount} * kQueryInterval;
@@ -70,7 +69,7 @@ void PeerLoadSampler::AnswerQuery(NodeId peer, ByteReader& reader) {
   if (!reader.ok()) return;
   const bool shares_rise = local_load_.frame_rate > kRiseFactor * baseline_frame_rate_ &&
                            peer_average_rate < kLocalRiseFactor * average_frame_rate_;
-  const bool has_queue = frame_delay_ >= kMinQueueDelay && loop_.Now() - frame_time_ < frame_delay_;
+  const bool has_queue = loop_.Now() < queue_expiry_;
   SendHotReadMessage(messenger_, peer, PeerPriority::kDatagram, HotReadMessage::kLoadAnswer,
                      {query_time_ns, static_cast<uint64_t>(local_load_.frame_rate),
                       static_cast<uint64_t>(local_load_.utilization * 1000), shares_rise ? 1U : 0U,

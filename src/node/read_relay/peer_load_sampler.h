@@ -36,8 +36,9 @@ class PeerLoadSampler {
 
   // For the first attempt of each client frame.
   void ObserveFrame(TimePoint arrival) {
-    frame_time_ = loop_.Now();
-    frame_delay_ = frame_time_ - arrival;
+    // Each shard has queues of its own, so a prompt frame does not show that the node has none.
+    const TimePoint now = loop_.Now();
+    if (now - arrival >= kMinQueueDelay) queue_expiry_ = now + 2 * kMinQueueDelay;
   }
 
   void QueryPeers(size_t count);
@@ -64,6 +65,8 @@ class PeerLoadSampler {
   Duration round_trip() const { return round_trip_; }
 
  private:
+  static constexpr Duration kMinQueueDelay = 3ms;
+
   struct PeerSample {
     NodeId node = kNoNode;
     TimePoint queried_at;
@@ -83,8 +86,7 @@ class PeerLoadSampler {
   // Its moving averages until `updated_at_`. The baseline is the slower one.
   double average_frame_rate_ = 0;
   double baseline_frame_rate_ = 0;
-  TimePoint frame_time_;  // Of the last one.
-  Duration frame_delay_{};
+  TimePoint queue_expiry_;  // Until then, this node reports a queue.
   TimePoint updated_at_;
   TimePoint queried_at_;
   size_t peer_count_ = 0;

@@ -105,6 +105,18 @@ TEST(CollapseTest, GeneralSurgeNearCapacityStartsNoRelays) {
   EXPECT_EQ(result.relayed_read_count, 0U);
 }
 
+TEST(CollapseTest, QueuesOnAllNodesStartNoPlan) {
+  const BurstResult result = RunBurst({.seed = 2,
+                                       .node_count = 16,
+                                       .client_count = 4500,
+                                       .round_trip_ms = 0.2,
+                                       .background_load = 0.65,
+                                       .surge_load = 0.6,
+                                       .burst_s = 0.3,
+                                       .recovery_s = 0.2});
+  EXPECT_EQ(result.first_plan_delay, std::nullopt);
+}
+
 TEST(CollapseTest, StallsNearCapacityStartNoRelays) {
   const BurstResult result = RunBurst({.node_count = 16,
                                        .max_stall_ms = 100,
