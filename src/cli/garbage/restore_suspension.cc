@@ -109,8 +109,7 @@ Status RestoreSuspension::EndForeignSuspension(Session& session, const std::stri
     RIDGEWAY_RETURN_IF_ERROR(suspension.TakeOver(*queues, reason));
   }
   const Result<SharedLocations> shared = suspension.SearchOwners({});
-  const Status status =
-      shared.ok() ? CheckNoLocationIsShared(*shared, kSharingAdvice) : shared.status();
+  Status status = shared.ok() ? CheckNoLocationIsShared(*shared, kSharingAdvice) : shared.status();
   if (status.ok()) return suspension.End();
   if (suspension.reason_ != reason)
     WarnIfStillSuspended(suspension.reason_, suspension.End(reason));

@@ -34,6 +34,7 @@ class ScanQueue {
   EventLoop& loop_;
   std::deque<std::shared_ptr<Job>> jobs_;  // The first one runs, unless the timer does.
   Timer pause_timer_;
+  TimePoint next_start_time_;
   TimePoint sample_time_;
   Duration sampled_busy_time_{};
   double loop_utilization_ = 0;

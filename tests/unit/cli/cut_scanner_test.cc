@@ -1,5 +1,6 @@
 #include "shard/cut/cut_scanner.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "base/path.h"
