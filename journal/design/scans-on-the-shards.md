@@ -46,8 +46,28 @@ A tree that fits into the first page of a live walk is already atomic, and takes
 | `find / --server 17` | 1.41, 1.34 | 0.29, 0.34 | 0.6 s; 0.05 s |
 | `export /`, one run | 17.5 | 12.9 | 15.2 s; 12.1 s, of which half are its writes of 4 KiB |
 
-`du` takes about 75 ns of a node's CPU for each entry. Computed for 200 million entries on 16 nodes with a core each: 1 s. Not measured: that size, and the effect on the latency of
-other requests. The pause of a busy replica is a guess from the targets: 20 s when idle, and 120 s beside half the capacity.
+`du` takes about 75 ns of a node's CPU for each entry. Computed for 200 million entries on 16 nodes with a core each: 1 s. That size was not measured.
+
+Medium trees got slower. Medians of 11 alternating runs, in milliseconds:
+
+| Files | `du`, before and now | `export`, before and now |
+| --- | --- | --- |
+| 200, one page | 20; 20 | 18; 19 |
+| 5,000 | 20; 55 | 28; 65 |
+| 50,000 | 30; 56 | 89; 108 |
+
+In a system call trace, most of the difference was a new client with its TLS handshake for each replica. Connecting to the leader alone until a second page is needed would remove most of it; not built.
+
+## Pacing
+
+`peak` at 25,000 operations a second, on the same three cores and without real-time priority, beside `du /` in a loop. Each pair of runs alternated with two without a scan. `u` is the utilization of the event loop.
+
+| Pause, in durations of the page | Lookup p99 without a scan, ms | With it | `du`, seconds |
+| --- | --- | --- | --- |
+| 20 (u - 0.25) | 2.8, 2.8 | 6.6, 7.7 | 0.6 to 1.0 |
+| 200 (u - 0.1)², after 200 ms of saved pauses. Chosen | 3.6, 2.7 | 3.8, 4.5 | 1.7 to 4.6 |
+
+The low priority of the thread alone did not protect the loops. An idle `du` and a backup took as long as before. This host missed the lookup SLO without a scan too, so the runs do not show that the SLO holds.
 
 ## What went wrong
 
