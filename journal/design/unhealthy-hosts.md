@@ -8,7 +8,8 @@ All figures are from 16 nodes on 8 hosts in 4 racks (network namespaces on four 
 | --- | --- | --- |
 | Cut off for 15 s of each 15.5 s; another host dies after 64 s | 20,680; 38,069 | 0. The host was empty by then |
 | 30% loss; another host dies 6 s later | 1,590; 0; 5 | 0; longest lookup 354 ms, write 734 ms. The rebuild began 0.9 s after the power loss |
-| Syncs of 1.2 s; another host dies 30 s later | 281; 310 | 0 lookups and 7 writes, in a run in which the host was not replaced (see the first wrong guess) |
+| Syncs of 1 to 2 s; another host dies 30 s later | 281; 310 | 0. The slow host was empty by then |
+| Syncs of 2.4 s; another host dies 6 s later | Not run | No lookup (longest 350 ms), and 25 writes. Three shards served writes again after 4.8, 4.8 and 8.4 s |
 
 ## Who judges
 
@@ -52,3 +53,7 @@ The two were not measured apart. A run with neither in effect failed 2,198 reque
 - Entries above 1,180 bytes, calls and reports still use TCP on a lossy link.
 - A repaired host cannot be declared healthy by a command, and an emptied one with a slow disk is tried again every 10 minutes.
 - A new leader serves writes after two commits of the slow voter, each of which can wait for an earlier sync. That is up to four syncs, against a goal of three.
+- A shard's rebuild starts only once it has a leader again.
+- While a host is down, a few lookups still take 210 ms. By reading, the client refuses a hedge if the only other replica counts as slow.
+- The test of random rollbacks failed for 2 of 48 seeds before this work, and for 5 of 48 after it. One cause was a forked leader that followed the intact map's targets, and so recruited intact nodes; that is fixed.
+  In the one other seed that was read, the controller moved intact replicas onto nodes with a forked map. No node had a fault in the three that were searched for one.

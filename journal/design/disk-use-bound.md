@@ -1,0 +1,14 @@
+# The bound on disk use
+
+**The problem.** In a soak of 15 minutes, 16 nodes were still adding 40 MiB a minute, and the manual stated no bound.
+
+**No change was needed.** Each commit takes a block of 4 KiB, so under light load the log is mostly padding. The node starts to pack its segments only at 256 MiB, and that soak had just reached this size.
+[The manual](../../docs/resources.md#disk-space) now adds up the limits that the code enforces. The sum is calculated; the run below stayed far from its term of 1 GiB.
+
+Three nodes ran `peak` at 3,000 operations/s for 61 minutes, with no failed request. The namespace grew from 320,000 to 432,000 entries, or from 16 to 29 MiB on each node.
+
+| Minute | 0 | 2 | 4 | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The largest data directory, MiB | 45 | 160 | 279 | 313 | 327 | 311 | 313 | 317 | 320 |
+
+The maximum of the samples, two minutes apart, was 332 MiB. No test covers the sum.
