@@ -9,7 +9,7 @@
 
 | Deleted | Result |
 | --- | --- |
-| `SlowNodes` | One queued node near capacity: lookup p99 71 to 116, against 6. Without the queue trigger, 256 against 16. The slowest lookup of a hot start takes 209, against 21 |
+| `SlowNodes` | One queued node near capacity: lookup p99 71 to 116, against 6. Without the queue trigger, 256 against 16. The slowest lookup of a hot start takes 209, with a limit of 100 |
 | Send intervals of lookups | Two seconds after three times the capacity, the p99 is 30, with a limit of 3.6 |
 | Both | One queued node: p99 74 to 91 |
 | Plans without relays | A general surge starts relays † |

@@ -58,4 +58,4 @@ With `--nodes 8 --clients 8000 --capacity 35000 --round-trip-ms 0.15`, for the l
 | A stalled slow network delivers bunches | No queue trigger above a round trip of 5 ms |
 | A peer reported the delay of its last frame, often one of an empty queue. A general surge then started 12 to 20 plans, and its p99 rose from 500 to 660 | Any late frame of the last 6 ms counts. None of 8 seeds has a plan |
 
-The test of the last case had passed with its one seed, and failed with all six others. None of this was run on separate machines.
+The test of the last case had passed with its one seed, and would have failed with five of six others. None of this was run on separate machines.
