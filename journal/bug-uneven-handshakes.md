@@ -26,3 +26,5 @@ One eighth of the full case: one real-time node on two cores, `blip --variant re
 The runs overlap, so they only suggest the gain. A longer interval during a storm was not adopted: it would multiply the latency of the running jobs. A cache of verified chains was not built, for a sixth at most.
 
 Each of these runs also had 16 to 104 timeouts. In the run that we examined, all were calls that the old clients had in flight when the benchmark cut them off and discarded them. It now lets those calls finish.
+
+At full scale (8 nodes of two threads, 25,000 clients, 420,000/s, one run), all clients were served after 7.4 s, with no failed request. The aim was 4 s. That run was not profiled.
