@@ -49,12 +49,23 @@ class GarbageCollection final : public Feature {
   }
 
  private:
+  // The observer omits the padding of large files, which a copy keeps when it is updated.
+  void RemoveCopies(Actor& actor, const CommandRecord& refusal) {
+    const size_t separator = refusal.errors.find(", \"/");
+    if (world_.observer().FindSharedObjects().empty() && separator != std::string::npos) {
+      const size_t start = refusal.errors.find('/', separator);
+      world_.clients().Delete(
+          refusal.errors.substr(start, refusal.errors.find('"', start) - start));
+    }
+    RemoveSharingFiles(world_, actor);
+  }
+
   bool EnableQueue(Actor& actor) {
     const int delay_s =
         random_.GenerateBool(0.6) ? usual_delay_s_ : Choose({0, 0, 2, 10, 3600, 86400});
     const CommandRecord command =
         world_.RunCommand(actor, fmt::format("garbage enable --delay {} --timeout 2", delay_s));
-    if (command.HasError("delete all but one")) RemoveSharingFiles(world_, actor);
+    if (command.HasError("delete all but one")) RemoveCopies(actor, command);
     return command.has_succeeded();
   }
 
@@ -83,7 +94,7 @@ class GarbageCollection final : public Feature {
     for (const std::string& reason : reasons) {
       const CommandRecord command =
           world_.RunCommand(actor, "garbage resume --timeout 2 " + reason);
-      if (command.HasError("delete all but one")) RemoveSharingFiles(world_, actor);
+      if (command.HasError("delete all but one")) RemoveCopies(actor, command);
     }
     return !reasons.empty();
   }
