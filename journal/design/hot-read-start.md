@@ -41,6 +41,19 @@ About 30,000 lookups still wait for one timeout of 11 ms. That is 0.4% of a run 
 The prediction needed 16 hot reads in a row, and four times as many after each wrong one. So a subtree with a few files on a cold shard switched it off before the next move. This was found by reading. The rule is now
 25 of the last 32 reads. Its cost: a client that reads over three quarters through relays also relays the rest.
 
+## On real nodes
+
+One run with 8 nodes of two threads and 25,000 clients, with the changes above but without the next section. **It misses the target of 5 / 100,** and the remaining tail is not traced. A slowest lookup of over
+210 ms suggests one that got no hedge. The generators are also nearly saturated on that host.
+
+| `hot-read` at 600,000/s | Before | After |
+| --- | --- | --- |
+| The start | 50 / 282; 53 / 272 | 23 / 254 |
+| One file | 1.9 / 10; 1.8 / 33 | 3.0 / 8 |
+| The moving subtree | 20 / 238; 19 / 227 | 14 / 213 |
+
+`isolation` had a lookup p99 of 3.5 for the target, 2.2 on the same nodes and 2.1 elsewhere. Of 1,100,000/s offered, 870,000 were served, and none failed.
+
 ## One node's queue
 
 At 80% CPU a node is saturated below 1.4 times the typical rate, so the rate detector is late or silent. A queue that lasts 20 ms now starts a plan if two thirds of the peers have none.
@@ -58,4 +71,4 @@ With `--nodes 8 --clients 8000 --capacity 35000 --round-trip-ms 0.15`, for the l
 | A stalled slow network delivers bunches | No queue trigger above a round trip of 5 ms |
 | A peer reported the delay of its last frame, often one of an empty queue. A general surge then started 12 to 20 plans, and its p99 rose from 500 to 660 | Any late frame of the last 6 ms counts. None of 8 seeds has a plan |
 
-The test of the last case had passed with its one seed, and would have failed with five of six others. None of this was run on separate machines.
+The test of the last case had passed with its one seed, and would have failed with five of six others. This trigger was not compared on real nodes, and nothing here was run on separate machines.
