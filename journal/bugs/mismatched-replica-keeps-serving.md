@@ -21,6 +21,7 @@ clears it, as does `recover-shard`.
 The first plan required two peers that agree with each other. With one node down, a replica with damaged files and another digest than its only peer would then have gone on answering.
 The replica that compares has independent evidence against it, and the mark destroys nothing, so one differing peer suffices.
 The price: if one node is down, and both others have damaged files and different states, the shard waits for the third. Nothing shows which of the two is right.
+If only the one with the intact state has damaged files, the wrong one serves, as before, until a later comparison reaches the third.
 
 A replica without damaged files compares only when two equal replicas outvote it: a peer that has seen this in its own comparison, or `admin check`, asks it to. So a check never stops a shard
 in which no two replicas agree. Running the comparison in every check would have taken 12 scans of each shard in place of 3.

@@ -53,6 +53,7 @@ The two were not measured apart. A run with neither in effect failed 2,198 reque
 - Entries above 1,180 bytes, calls and reports still use TCP on a lossy link.
 - A repaired host cannot be declared healthy by a command, and an emptied one with a slow disk is tried again every 10 minutes.
 - A new leader serves writes after two commits of the slow voter, each of which can wait for an earlier sync. That is up to four syncs, against a goal of three.
+- A node of 0.2.0 does not report that it declines transfers. The rolling upgrade stayed unsettled for 120 s in one run beside four busy processes, and passed twice without them.
 - A shard's rebuild starts only once it has a leader again.
 - While a host is down, a few lookups still take 210 ms. By reading, the client refuses a hedge if the only other replica counts as slow.
 - The test of random rollbacks failed for 2 of 48 seeds before this work, and for 5 of 48 after it. One cause was a forked leader that followed the intact map's targets, and so recruited intact nodes; that is fixed.

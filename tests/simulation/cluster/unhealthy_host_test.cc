@@ -73,7 +73,7 @@ class UnhealthyHostTest : public ClusterFixture {
 
   // Calls `toggle` with true, with false after `fault_duration`, and again after `good_duration`.
   void RepeatFault(Duration fault_duration, Duration good_duration,
-                   std::function<void(bool)> toggle) {
+                   const std::function<void(bool)>& toggle) {
     if (!has_fault_) return;
     toggle(true);
     simulator_.Schedule(fault_duration, [=, this] {
