@@ -30,8 +30,9 @@ never logged, and 0.2.0 ignores them, so they need no version gate. The idle tra
 One exception was needed. `test_old_disks.py` rolls back a node's log but not its map. That node's leaders all lack the entries of its map, and must still work with each other. So a leader that
 fails the check against its own map requires nothing of others. The other side still checks it.
 
-Calls *to* the controller are not checked, since a lone witness must reach the controller that serves. But intact nodes that had found the fork's controller during their own election stayed with it,
-and sent it their reports and commands. So during a conflict, a node returns each second to the leader of its own replica or map.
+Calls *to* the controller are not checked, since a lone witness must reach the controller that serves. But intact nodes that had found the fork's controller during their own election sent it
+their `fork_detected` event, which failed `test_copied_cluster.py` on a busy host. So during a conflict, a node returns to the leader of its own replica or map each second, and before that event.
+We first thought that such nodes stay with the fork. A simulation of that passed without the change, probably since the intact controller probes a silent node. A command in that first second can still reach the fork's controller.
 
 ## What remains
 

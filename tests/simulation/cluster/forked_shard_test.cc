@@ -184,15 +184,19 @@ TEST_P(ForkedShardCallTest, ShardOnANodeOfTheForkRenamesIntoTheIntactHistory) {
   const std::optional<ShardId> source_shard = FindShardLedOnForkNode();
   ASSERT_TRUE(source_shard.has_value());
   MkdirOnShard("/intact/source", *source_shard);
-  ASSERT_EQ(Create("/intact/source/file"), ErrorCode::kOk);
-  // Each election tells the node's calls where the shard's leader is.
-  for (const auto& [index, image] : images_) {
-    cluster_->FindMember(index)->replicas().TransferLeadership(forked_shard_, kNoNode);
+  const std::vector<std::string> names = {"a", "b", "c", "d"};
+  for (const std::string& name : names) {
+    ASSERT_EQ(Create("/intact/source/" + name), ErrorCode::kOk);
+    // An election of the fork tells the node's calls the same.
+    ClusterMember& member = *cluster_->FindMember(GetLeaderIndex(*source_shard));
+    const NodeId fork_leader = member.replicas().FindLeader(forked_shard_).value_or(kNoNode);
+    ASSERT_TRUE(images_.contains(GetIndex(fork_leader)));
+    dynamic_cast<CallClient&>(member.caller()).SetLeader(forked_shard_, fork_leader);
+    ASSERT_EQ(Rename(*client_, "/intact/source/" + name, "/forked/" + name), ErrorCode::kOk);
   }
-  simulator_.RunFor(20ms);
-  ASSERT_EQ(Rename(*client_, "/intact/source/file", "/forked/file"), ErrorCode::kOk);
   StopFork();
-  EXPECT_EQ(Lookup("/forked/file"), ErrorCode::kOk);
+  for (const std::string& name : names)
+    EXPECT_EQ(Lookup("/forked/" + name), ErrorCode::kOk) << name;
 }
 
 TEST_P(ForkedShardCallTest, NoNodeDeliversALocationThatOnlyTheForkHasFreed) {

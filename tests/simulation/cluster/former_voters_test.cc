@@ -283,18 +283,6 @@ TEST_P(ForkedClusterTest, IntactNodeRedirectsNoClientToTheFork) {
   EXPECT_EQ(Lookup("/after"), ErrorCode::kUnavailable);
 }
 
-// The fork's leader answers a search for the controller while the intact nodes elect theirs.
-TEST_P(ForkedClusterTest, IntactNodesReturnToTheirOwnController) {
-  CreateFork(1, 2);
-  ExpectReportedAndIsolatedFork();
-  for (const size_t index : {1, 2}) {
-    dynamic_cast<CallClient&>(cluster_->FindMember(index)->caller()).SetLeader(kControllerGroup, 1);
-  }
-  simulator_.RunFor(10s);
-  ASSERT_TRUE(SetBalancer(1, false));
-  EXPECT_TRUE(cluster_->FindMember(0)->map_copy().map().settings().balancer_enabled());
-}
-
 TEST_P(ForkedClusterTest, LaterMapOfTheForkDoesNotSpread) {
   CreateFork(1, 2);
   ChangeMapOfFork();
