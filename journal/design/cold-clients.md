@@ -1,4 +1,4 @@
-# A cold client loads few bytes, and none before its first answer
+# A cold client of a large cluster loads few bytes
 
 ## Problem
 
@@ -18,7 +18,7 @@ Any route change discarded all of a node's encoded [scopes](../client-routing.md
 A *hint* is a route without its directory id and version. Those only serve forwarding records and the choice between two versions. The keys are sorted and Rice-coded, and a shard id takes 9 bits.
 Any exact route replaces a hint. A write gets the exact route with its first reply. An obsolete hint leads to the former owner, which answers from its node's table.
 
-A table that fits one scope (1,200 routes) is still sent exactly, so small clusters behave as before. The first query asks for at most 16 routes, and its reply is about one datagram. A query lists the shards whose locations
+A table that fits one scope (1,200 routes) is still sent exactly and with the first query, so small clusters behave as before. Of a larger table, the first query gets at most 16 routes, and its reply is about one datagram. A query lists the shards whose locations
 the client has, and addresses are binary.
 
 ## Results
@@ -28,7 +28,6 @@ A synthetic table in 13 datasets, with 53 routes for each shard, and one client 
 
 | Routes | Queries, before and after | KB | First reply, bytes | A change and a query, ms |
 | --- | --- | --- | --- | --- |
-| 800 | 1; 2 | 14; 13 | 14,475; 524 | 0.14; 0.06 |
 | 20,500 | 20; 23 | 735; 106 | 37,982; 615 | 18.9; 0.21 |
 | 20,500, 4 | 18; 16 | 519; 126 | 29,109; 704 | 1.1; 0.10 |
 | 70,000 | 6,140; 2,235 | 224,023; 886 | 38,309; 520 | 21.1; 0.28 |
@@ -39,6 +38,12 @@ The default limit is now 262,144, so the last two rows need a smaller setting. C
 
 On six real nodes with 9,600 routes, 1,000 clients of `peak` got no redirect before or after, in two runs each. They made 7.1 queries instead of 4.9. The nodes' CPU time for each operation was 134 to 139 us
 against 129 to 130; the builds differed in other changes too.
+
+## Wrong guess: a second query is cheap
+
+At first, every table began with 16 routes. But the 25,000 clients of `peak` then all loaded the rest at their second lookup, in the run's first second. That window's lookup p99 was 18 to 48 ms instead of 1.6
+(inferred from the query counts, not bisected). So a table of up to 1,200 routes, about 14 KB, now precedes the first answer again. A larger table still has that burst, with a fifth of the former bytes.
+A background load after the first answer would avoid both, and was not built. A client whose cache is smaller than such a table reloads all of it at each miss, as in 0.2.0.
 
 ## Details
 

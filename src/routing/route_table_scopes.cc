@@ -51,7 +51,9 @@ void RouteTable::AddRouteScope(const RouteKey& key, const Principal& principal,
   if (!IsCanonicalPath(key.directory)) return;
   if (!principal.Permits(key.directory, Access::kRead)) return AddRoutes(key, principal, update);
   const bool permits_hints = max_route_count > 0;
-  const bool is_small = permits_hints && max_route_count < kMaxScopeRouteCount;
+  // A table that fits one scope is sent at once. A second query of each client would cost more.
+  const bool is_small = permits_hints && max_route_count < kMaxScopeRouteCount &&
+                        GetRouteCount() > kMaxScopeRouteCount;
   for (std::string_view prefix = "/";; prefix = ExtendPrefix(key.directory, prefix)) {
     if (!principal.Permits(prefix, Access::kRead)) continue;
     const RouteKey scope_key{prefix, GetFragmentHash(hash_seed_, key, prefix)};

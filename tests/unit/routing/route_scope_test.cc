@@ -191,6 +191,14 @@ TEST(RouteScopeTest, EachEncodingFollowsRandomChanges) {
   }
 }
 
+TEST(RouteScopeTest, FirstQueryGetsATableThatFitsOneScope) {
+  for (const int route_count : {800, 1300}) {
+    RouteCache cache(65536);
+    LoadScope(LargeTable(route_count).table, {"/data/0/0"}, kAdmin, cache, kSmallScopeRouteCount);
+    EXPECT_EQ(cache.IsFullyCovered(), route_count == 800);
+  }
+}
+
 TEST(RouteScopeTest, HintsTakeUnderFiveBytesARoute) {
   LargeTable large(20'500);
   RouteCache cache(65536);
