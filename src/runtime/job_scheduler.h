@@ -77,8 +77,9 @@ class JobScheduler {
 
   // Returns for how long to run slices before the next poll, after events that took `event_time`.
   // More events then collect, and cost less for each. But peers wait for the poll, so the result
-  // is a small part of their round trip, or kSliceLength.
-  Duration GetRunTime(Duration event_time) const;
+  // is a small part of their round trip, or else as long as they may wait for an idle loop: its
+  // `batching_interval`, or kSliceLength.
+  Duration GetRunTime(Duration event_time, Duration batching_interval) const;
   void SetRoundTrip(Duration round_trip) { round_trip_ = round_trip; }
 
   // Requires HasReadyJobs.

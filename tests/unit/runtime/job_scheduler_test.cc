@@ -77,10 +77,16 @@ TEST_F(JobSchedulerTest, PreemptionOfALightJobHardlyDelaysItsNextSlice) {
 
 TEST_F(JobSchedulerTest, RunTimeFollowsTheEventsOnlyOnASlowNetwork) {
   scheduler_.SetRoundTrip(200us);
-  EXPECT_EQ(scheduler_.GetRunTime(500us), kSliceLength);
+  EXPECT_EQ(scheduler_.GetRunTime(500us, 0us), kSliceLength);
   scheduler_.SetRoundTrip(20ms);
-  EXPECT_EQ(scheduler_.GetRunTime(500us), 1500us);
-  EXPECT_EQ(scheduler_.GetRunTime(30ms), 2ms);
+  EXPECT_EQ(scheduler_.GetRunTime(500us, 0us), 1500us);
+  EXPECT_EQ(scheduler_.GetRunTime(30ms, 0us), 2ms);
+}
+
+TEST_F(JobSchedulerTest, BusyLoopPollsAtMostOnceInABatchingInterval) {
+  scheduler_.SetRoundTrip(200us);
+  EXPECT_EQ(scheduler_.GetRunTime(500us, 100us), 100us);
+  EXPECT_EQ(scheduler_.GetRunTime(500us, 1s), 2ms);
 }
 
 TEST_F(JobSchedulerTest, JobMayBeDestroyedWhileReadyOrWhileItsSliceFinishes) {
