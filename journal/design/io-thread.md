@@ -14,7 +14,7 @@ a thread that polled all the time, shares that ignored its work, and no tests.
 | Waking the loop | One write to an edge-triggered eventfd for each pass over the sockets | The prototype's hook in the loop needed a protocol against lost wake-ups, and saved one system call in 100 µs |
 | The thread's own loop | A `LinuxEventLoop`, for its batching sleep, its throttle and its posted tasks | |
 | Shares | A batch carries its measured time, and a reply costs the recent mean. `ChargeOffloadedTime` adds both to the running job, so the scheduler's factors and the simulator's one-thread costs keep their meaning | New factors for two threads would be wrong while the thread is inactive |
-| Balance | The loop sends replies itself while 96 wait, and reads a socket itself if a full batch has no successor yet | Stealing replies when idle needs a ring with two consumers |
+| Balance | The loop sends replies itself while 96 wait, and reads a socket itself if a full batch has no successor yet | That alone was not enough; see the last section |
 | Overload | The thread reads a socket only into a free slot, so the excess stays in the kernel. It drops stale batches unopened, by the loop's rule | |
 | Load reports | The busy time follows the busier thread, and the CPU utilization is divided by the thread count, so 1 still means a full node and no message changes | |
 
@@ -36,3 +36,19 @@ At 110,000/s, `sendmmsg` took 52% of the node's CPU time, half of that for the l
 
 New nodes get two threads if the host has two cores for each, and added nodes follow the existing ones. Two steps of the manual of 0.2.0 limit this. It ran `host configure` and then enabled one unit for each core,
 so that command keeps one thread unless it gets `--threads` or `--nodes`. And its `--initial-nodes 96` would have waited forever for 48 nodes, so without those options the number counts cores.
+
+## The idle loop sends replies too
+
+With the bound of 96 alone, the thread could saturate beside a half idle loop. A lower bound is no remedy: at 700,000/s on 8 nodes, 32 gave a lookup p99 of 800 ms against 27 to 50, because it loaded a loop
+that was already the bottleneck. With 400, 31% of the lookups took over 2 ms, against 19%.
+
+So the loop now also takes the oldest replies from the ring while 32 wait, but only in the time that it would sleep before its next poll. A mutex that both threads only try makes its holder the ring's consumer.
+
+One node with one replica on two cores, real-time, `peak` at 125,000/s for 8 s, alternating:
+
+| | Lookup p50, ms | p99 | p99.9 | Node CPU, µs an operation |
+| --- | --- | --- | --- | --- |
+| Without | 0.91, 0.85, 0.92 | 15, 8.7, 8.8 | 34, 14, 14 | 11.6, 11.1, 11.3 |
+| With | 0.71, 0.71, 0.67 | 1.9, 1.2, 1.2 | 8.8, 2.0, 4.4 | 11.2, 11.3, 10.7 |
+
+The loop sent about 30% of the replies. It was not measured with three replicas, where a loop has less idle time, and so less to gain.

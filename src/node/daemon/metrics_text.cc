@@ -129,7 +129,9 @@ void AddEndpointMetrics(const NodeEndpointStatistics& endpoint, MetricList& list
   list.Add("flood_bypass_datagrams_total", endpoint.bypassing_datagram_count,
            "Datagrams that did not wait behind the flood of another credential.");
   list.Add("io_thread_datagrams_total", endpoint.offloaded_datagram_count,
-           "Datagrams that the I/O thread has received or sent.");
+           "Datagrams that the I/O thread has received, or was given to send.");
+  list.Add("io_thread_stolen_datagrams_total", endpoint.stolen_datagram_count,
+           "Datagrams of those that the idle event loop has sent instead.");
   list.Add("io_thread_busy_seconds_total", ToSeconds(endpoint.io_thread_busy_time),
            "Time that the I/O thread has spent on datagrams.");
   list.Add("handshakes_total", endpoint.handshake_count, "TLS handshakes.");

@@ -123,6 +123,11 @@ class IoThreadTest : public LoopbackTest {
         RepeatUntil([] {}, [&] { return GetStatistics().io_thread_busy_time > busy_time; }));
   }
 
+  // Makes the node's loop batch.
+  void CountManySenders() {
+    for (uint64_t sender = 0; sender < 1000; ++sender) node_loop->CountArrival(sender);
+  }
+
   void ExpectRejection() {
     ASSERT_TRUE(RunLoopsUntil([&] { return GetStatistics().rejected_datagram_count > 0; }));
     EXPECT_EQ(node.destinations.size(), 1U);
@@ -196,6 +201,22 @@ TEST_F(IoThreadTest, RequestOfAReassignedSocketIsAnswered) {
   EXPECT_TRUE(WaitForFrames(1));
 }
 
+TEST_F(IoThreadTest, IdleLoopSharesTheRepliesAndEachIsSentOnce) {
+  node_loop->EnableBatching(1ms);
+  StartNodeAndClient({.is_always_active = true});
+  ASSERT_TRUE(RunLoopsUntil([&] {
+    client->frames.clear();
+    CountManySenders();
+    node_loop->RunOnce(0ns);
+    for (int index = 0; index < 150; ++index) {
+      node.endpoint->GetClientPort().Send(node.last_origin, std::to_string(index));
+    }
+    EXPECT_TRUE(WaitForFrames(150));
+    EXPECT_EQ(std::set(client->frames.begin(), client->frames.end()).size(), client->frames.size());
+    return GetStatistics().stolen_datagram_count > 500;
+  }));
+}
+
 TEST_F(IoThreadTest, WorksOnlyWhileTheNodeIsLoaded) {
   node_loop->EnableBatching(100us);
   StartNodeAndClient({});
@@ -203,8 +224,7 @@ TEST_F(IoThreadTest, WorksOnlyWhileTheNodeIsLoaded) {
   for (int round = 0; round < 2; ++round) {
     uint64_t offloaded_count = GetStatistics().offloaded_datagram_count;
     ASSERT_TRUE(RunLoopsUntil([&] {
-      // A slow build has too few senders for the loop to batch.
-      for (uint64_t sender = 0; sender < 1000; ++sender) node_loop->CountArrival(sender);
+      CountManySenders();
       SendFrames(32);
       return GetStatistics().offloaded_datagram_count > offloaded_count;
     }));

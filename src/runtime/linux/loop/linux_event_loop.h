@@ -65,6 +65,10 @@ class LinuxEventLoop : public EventLoop {
   // for its own, and GetBusyTime follows the busier of the two threads.
   virtual void ChargeOffloadedTime(Duration offloaded_time) = 0;
 
+  // A batching loop calls `work` instead of sleeping until its next poll, for as long as it returns
+  // true. A call should take less than the batching interval. Null removes it.
+  virtual void SetIdleWork(absl::AnyInvocable<bool()> work) = 0;
+
   // Makes each call of Now read the clock, for a loop whose tasks may run for any length of time.
   virtual void DisableTimeCache() = 0;
 

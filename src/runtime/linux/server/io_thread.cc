@@ -15,7 +15,7 @@ namespace {
 constexpr size_t kSendBatchSize = 16;
 
 // All shards share the ring of replies, so this bounds the delay that one causes for another. The
-// loop sends the excess, which also balances the two threads.
+// loop sends the excess.
 constexpr uint64_t kMaxQueuedDatagramCount = 96;
 
 // The weight of a batch in the mean time of a send is the inverse.
@@ -112,11 +112,7 @@ void IoThread::PopRequestBatch() {
 
 bool IoThread::QueueReply(const ReplyEnvelope& envelope, std::string_view payload) {
   if (open_reply_batch_ == nullptr) {
-    if (!IsActive() ||
-        queued_datagram_count_ - sent_datagram_count_.load(std::memory_order_relaxed) >=
-            kMaxQueuedDatagramCount) {
-      return false;
-    }
+    if (!IsActive() || CountQueuedDatagrams() >= kMaxQueuedDatagramCount) return false;
     open_reply_batch_ = replies_.FindFreeSlot();
     if (open_reply_batch_ == nullptr) return false;
     open_reply_batch_->replies.clear();
@@ -135,6 +131,35 @@ void IoThread::PublishReplies() {
   if (open_reply_batch_ == nullptr) return;
   queued_datagram_count_ += std::exchange(open_reply_batch_, nullptr)->datagram_count;
   replies_.Push();
+}
+
+uint64_t IoThread::CountQueuedDatagrams() const {
+  return queued_datagram_count_ - taken_datagram_count_.load(std::memory_order_relaxed);
+}
+
+// The thread itself sends a single batch before the loop could.
+size_t IoThread::StealReplies(ReplyWriter& writer) {
+  return IsActive() && CountQueuedDatagrams() >= 2 * kSendBatchSize ? TakeReplies(writer) : 0;
+}
+
+// On either thread. Returns 0 while the other one is taking replies.
+size_t IoThread::TakeReplies(ReplyWriter& writer) {
+  const std::unique_lock lock(reply_consumer_mutex_, std::try_to_lock);
+  size_t datagram_count = 0;
+  while (lock.owns_lock() && datagram_count < kSendBatchSize) {
+    const ReplyBatch* batch = replies_.FindOldestSlot();
+    if (batch == nullptr) break;
+    std::string_view payloads = batch->payloads;
+    PrefetchBytes(batch->replies.data(), batch->replies.size() * sizeof(ReplyBatch::Reply));
+    for (const ReplyBatch::Reply& reply : batch->replies) {
+      writer.AddReply(reply.envelope, payloads.substr(0, reply.payload_bytes));
+      payloads.remove_prefix(reply.payload_bytes);
+    }
+    datagram_count += batch->datagram_count;
+    replies_.Pop();
+  }
+  taken_datagram_count_.fetch_add(datagram_count, std::memory_order_relaxed);
+  return datagram_count;
 }
 
 // An active thread polls at an interval, so that neither a client nor the loop has to wake it.
@@ -190,29 +215,20 @@ bool IoThread::ReceiveRequests() {
 }
 
 bool IoThread::SendReplies() {
-  const ReplyBatch* batch = replies_.FindOldestSlot();
-  if (batch == nullptr) return false;
+  if (replies_.IsEmpty()) return false;
   const TimePoint start_time = ReadClock();
-  size_t datagram_count = 0;
-  for (; batch != nullptr && datagram_count < kSendBatchSize; batch = replies_.FindOldestSlot()) {
-    std::string_view payloads = batch->payloads;
-    PrefetchBytes(batch->replies.data(), batch->replies.size() * sizeof(ReplyBatch::Reply));
-    for (const ReplyBatch::Reply& reply : batch->replies) {
-      worker_.writer.AddReply(reply.envelope, payloads.substr(0, reply.payload_bytes));
-      payloads.remove_prefix(reply.payload_bytes);
-    }
-    datagram_count += batch->datagram_count;
-    replies_.Pop();
-  }
+  const size_t datagram_count = TakeReplies(worker_.writer);
+  // The loop may be preempted with the lock, so this thread must not spin. An inactive thread never
+  // finds it taken.
+  if (datagram_count == 0) return false;
   worker_.writer.SendAll();
   const Duration busy_time = ReadClock() - start_time;
   // The limit keeps a preemption from counting against the shards.
   const Duration sample = std::min(busy_time / static_cast<int64_t>(datagram_count), kSliceLength);
   send_time_.store(GetSendTime() + (sample - GetSendTime()) / kSendTimeSmoothing,
                    std::memory_order_relaxed);
-  sent_datagram_count_.fetch_add(datagram_count, std::memory_order_relaxed);
   AddBusyTime(busy_time);
-  return replies_.FindOldestSlot() != nullptr;
+  return !replies_.IsEmpty();
 }
 
 }  // namespace ridgeway

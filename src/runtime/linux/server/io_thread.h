@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
@@ -46,6 +47,10 @@ class IoThread final : private LinuxEventLoop::Watcher {
   bool QueueReply(const ReplyEnvelope& envelope, std::string_view payload);
   void PublishReplies();
 
+  // If the thread has a backlog, moves its oldest replies to `writer`. Returns their datagram
+  // count.
+  size_t StealReplies(ReplyWriter& writer);
+
   // The recent mean time for sealing and sending one datagram.
   Duration GetSendTime() const { return send_time_.load(std::memory_order_relaxed); }
 
@@ -84,7 +89,10 @@ class IoThread final : private LinuxEventLoop::Watcher {
   IoThread(LinuxEventLoop& loop, std::unique_ptr<LinuxEventLoop> thread_loop,
            const AccessControl& access_control, const Descriptor& send_socket);
 
+  size_t TakeReplies(ReplyWriter& writer);
+
   // On the loop.
+  uint64_t CountQueuedDatagrams() const;
   void OnReady(uint32_t events) override;
   void SetWorkerInputs(std::vector<Input*> inputs);
 
@@ -107,8 +115,11 @@ class IoThread final : private LinuxEventLoop::Watcher {
 
   SpscRing<ReplyBatch, 32> replies_;
 
+  // Makes its holder the consumer of `replies_`. Neither thread ever waits for it.
+  alignas(kCacheLineBytes) std::mutex reply_consumer_mutex_;
+  std::atomic<uint64_t> taken_datagram_count_ = 0;
+
   // Written by the thread.
-  alignas(kCacheLineBytes) std::atomic<uint64_t> sent_datagram_count_ = 0;
   std::atomic<Duration> send_time_ = Duration::zero();
   std::atomic<Duration> busy_time_ = Duration::zero();
   alignas(kCacheLineBytes) Worker worker_;

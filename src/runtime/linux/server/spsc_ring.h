@@ -31,6 +31,9 @@ class SpscRing {
 
   void Pop() { Increment(pop_count_); }
 
+  // For any thread.
+  bool IsEmpty() const { return pop_count_.load() == push_count_.load(); }
+
  private:
   struct alignas(kCacheLineBytes) AlignedSlot {
     Slot slot;
