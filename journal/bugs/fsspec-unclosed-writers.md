@@ -45,7 +45,7 @@ Refusing every such read would have broken the concatenations that 0.2.0 documen
 | Exempt the copy from quotas | It does not help a grant, and lets any writer exceed a limit |
 | **Keep the copied object without an entry, name it in the warning, and replace the file** | Chosen. One object lacks a file either way, but now it has the bytes that the program meant to replace |
 
-**A writer that `os._exit` or a signal ends loses its flushed bytes.** This stays, as a documented property. `flush` cannot publish: text wrappers, compressors and
+**A writer that `os._exit` or a signal ends loses its flushed bytes.** This stays open, as a known issue with an expected failure, since a local file system keeps those bytes. For a while the test asserted the loss instead, which a review rejected. `flush` cannot simply publish: text wrappers, compressors and
 Arrow call it in the middle of a file and during a failed block, so each would replace a complete checkpoint with a prefix. Even for appends it would publish half a gzip member.
 Such a process has not ended successfully, and the former contents stay.
 

@@ -108,7 +108,7 @@ def test_error_names_the_object_that_a_quota_leaves_without_a_file(file_system, 
     assert read_named_object(file_system, errors) == b"new"
 
 
-def test_terminated_worker_leaves_the_former_contents(file_system, path):
+def terminate_worker_after_flush(file_system, path):
     run_program(file_system, path, """
 import multiprocessing, signal
 def write_file():
@@ -117,4 +117,14 @@ def write_file():
     signal.raise_signal(signal.SIGTERM)
 multiprocessing.get_context("fork").Process(target=write_file).start()
 """)
-    assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="flush does not store a file")
+def test_terminated_worker_keeps_its_flushed_bytes(file_system, path):
+    terminate_worker_after_flush(file_system, path)
+    assert file_system.cat(path) == b"new\n"
+
+
+def test_terminated_worker_leaves_the_former_or_the_flushed_contents(file_system, path):
+    terminate_worker_after_flush(file_system, path)
+    assert file_system.cat(path) in (b"old", b"new\n")

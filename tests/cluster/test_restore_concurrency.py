@@ -1,7 +1,10 @@
 """Concurrent restores of one deleted file do not let the garbage queue free live data."""
 
+import contextlib
 import signal
+import time
 
+import pytest
 import ridgeway
 
 from test_garbage import create_files, drain_garbage
@@ -9,7 +12,7 @@ from test_restore_safety import (assert_each_object_is_live_or_delivered, create
                                  signal_after_first_file, start_command)
 
 FILE_COUNT = 100_000
-BATCH_FILE_COUNT = 4096  # A stopped restore completes the batch that it has begun.
+BATCH_FILE_COUNT = 4096
 LAST_PATH = f"/team/data/{FILE_COUNT - 1}"
 
 
@@ -56,6 +59,19 @@ def test_copy_deleted_during_a_concurrent_restore_frees_nothing(create_cluster, 
     assert_each_object_is_live_or_delivered(cluster, client, range(FILE_COUNT))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first delete's entry stays")
+def test_delay_starts_at_the_delete_of_the_last_copy(create_cluster, tmp_path):
+    delay_s = 4
+    cluster, client, _ = run_overlapping_restores(create_cluster, tmp_path / "backup",
+                                                  deletes_copy=False)
+    cluster.run("garbage", "enable", "--delay", delay_s)
+    client.delete("/copy")
+    time.sleep(delay_s + 1)
+    client.delete(LAST_PATH)
+    cluster.run("garbage", "resume", "shared-locations")
+    assert client.read_garbage().locations == []
+
+
 def list_suspensions(cluster):
     return cluster.run_json("garbage", "status")["suspensions"]
 
@@ -99,22 +115,70 @@ def test_killed_restore_keeps_its_copy_of_a_restored_file(create_cluster, tmp_pa
     assert drain_garbage(cluster, client) == []
 
 
-def test_replaced_attempt_stops_once_data_is_freed(create_cluster, tmp_path):
-    cluster, client = create_source(create_cluster, file_count=FILE_COUNT)
-    cluster.run("backup", tmp_path / "backup")
+def stop_within_a_batch(process, client):
+    """Lets the stopped restore `process` advance until it has sent only a part of a batch."""
+    while process.poll() is None:
+        time.sleep(0.5)  # The node applies the creates that it has received.
+        file_count = client.get_disk_usage("/").file_count
+        if 0 < file_count % BATCH_FILE_COUNT <= BATCH_FILE_COUNT * 3 // 4:
+            return
+        process.send_signal(signal.SIGCONT)
+        while process.poll() is None and client.get_disk_usage("/").file_count == file_count:
+            pass
+        process.send_signal(signal.SIGSTOP)
+    pytest.fail("the restore has ended without a stop within a batch")
+
+
+@contextlib.contextmanager
+def replace_stopped_restore(cluster, client, backup_path):
+    """Completes a stopped restore with --merge. The stopped one continues after the block.
+
+    Yields its process and the names of the files that it has created so far.
+    """
+    cluster.run("backup", backup_path)
     client.remove_tree("/team", permanent=True)
-    process = start_stopped_restore(cluster, client, tmp_path / "backup")
+    process = start_stopped_restore(cluster, client, backup_path)
     try:
-        cluster.run("restore", tmp_path / "backup", "--path", "/team/data", "--merge")
-        client.delete_many(f"/team/data/{number}" for number in range(FILE_COUNT))
-        cluster.run("garbage", "enable", "--delay", 0)
-        assert drain_garbage(cluster, client) != []
+        stop_within_a_batch(process, client)
+        created_names = [entry.name for entry in client.list("/team/data")]
+        cluster.run("restore", backup_path, "--path", "/team/data", "--merge")
+        yield process, created_names
     finally:
         process.send_signal(signal.SIGCONT)
         process.wait()
-    assert client.get_disk_usage("/").file_count <= BATCH_FILE_COUNT
+
+
+def test_replaced_attempt_fails_and_keeps_the_intact_files(create_cluster, tmp_path):
+    cluster, client = create_source(create_cluster, file_count=FILE_COUNT)
+    with replace_stopped_restore(cluster, client, tmp_path / "backup") as (process, created_names):
+        client.delete(f"/team/data/{created_names[0]}")
+        cluster.run("garbage", "enable", "--delay", 0)
+        assert drain_garbage(cluster, client) == [int(created_names[0])]
+    assert not has_entry(client, f"/team/data/{created_names[0]}")
+    assert client.get_disk_usage("/").file_count == FILE_COUNT - 1
     assert process.returncode == 1
     assert list_suspensions(cluster) == []
+
+
+def count_restored_files_with_freed_data(create_cluster, backup_path):
+    """Deletes and frees all files while a replaced restore is stopped, and then continues it."""
+    cluster, client = create_source(create_cluster, file_count=FILE_COUNT)
+    with replace_stopped_restore(cluster, client, backup_path):
+        client.delete_many(f"/team/data/{number}" for number in range(FILE_COUNT))
+        cluster.run("garbage", "enable", "--delay", 0)
+        freed_objects = set(drain_garbage(cluster, client))
+    return sum(entry.locations[0].object in freed_objects
+               for _, entry in client.walk("/", server=7))
+
+
+def test_replaced_attempt_starts_no_batch_once_data_is_freed(create_cluster, tmp_path):
+    file_count = count_restored_files_with_freed_data(create_cluster, tmp_path / "backup")
+    assert file_count < BATCH_FILE_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no fence rejects a late create")
+def test_replaced_attempt_does_not_restore_a_freed_file(create_cluster, tmp_path):
+    assert count_restored_files_with_freed_data(create_cluster, tmp_path / "backup") == 0
 
 
 def test_more_restores_than_suspensions_succeed(create_cluster, tmp_path):
