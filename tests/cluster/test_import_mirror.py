@@ -78,10 +78,11 @@ def test_mirror_converges_and_frees_only_what_its_input_lacks(cluster, client, d
 
 def test_killed_mirror_frees_no_location_of_its_input(cluster, client, directory, tmp_path):
     count = 3000
+    objects = range(count, 2 * count)  # The other tests' files in this cluster have lower ones.
     import_lines(cluster, directory, [make_file(f"/old/{index}", index, count + index)
-                                      for index in range(count)])
+                                      for index in objects])
     # Each file is renamed, and loses its second location.
-    lines = [make_file(f"{directory}/new/{index}", index) for index in range(count)]
+    lines = [make_file(f"{directory}/new/{index}", index) for index in objects]
     input_path = tmp_path / "input.jsonl"
     input_path.write_text("".join(json.dumps(line) + "\n" for line in lines))
     arguments = ["import", str(input_path), "--mirror", directory]
@@ -100,7 +101,7 @@ def test_killed_mirror_frees_no_location_of_its_input(cluster, client, directory
     cluster.run(*arguments)
     assert [entry.name for entry in client.list(directory)] == ["new"]
     assert count_files(f"{directory}/new") == count
-    assert collect_garbage(client, directory) == list(range(count, 2 * count))
+    assert collect_garbage(client, directory) == [count + index for index in objects]
 
 
 def test_update_rewrites_no_unchanged_file_and_frees_no_location_of_its_input(cluster, client,

@@ -115,6 +115,8 @@ def test_seal_needs_a_grant_for_the_parent(cluster, client, directory, tmp_path)
     # Only an administrator may replace a storage server.
     assert_read_only(owner.update, f"{root}/0", locations=[(2, 9)])
     entry = client.lookup(f"{root}/0")
+    assert_read_only(client.update, f"{root}/0", locations=[(2, 9)])
+    assert_read_only(client.update, f"{root}/0", locations=[], if_version=entry.version)
     moved = client.update(f"{root}/0", locations=[(2, 9)], if_version=entry.version)
     assert (moved.locations, moved.mtime_ns) == ([(2, 9)], entry.mtime_ns)
 

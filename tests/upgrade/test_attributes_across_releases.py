@@ -4,6 +4,9 @@ import os
 import subprocess
 import sys
 
+import pytest
+
+from expected_failure import convert_setup_assertions
 from local_cluster import wait_until
 from mixed_cluster import CURRENT, PREVIOUS, run_previous_cluster
 
@@ -77,3 +80,15 @@ def test_new_features_start_with_the_version_and_spare_old_clients(tmp_path):
                 *arguments, program=PREVIOUS.get_program_path("ridgeway"),
                 expected_status=1 if expected_error else 0).stderr
         cluster.assert_equal_replicas()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 lists a link as a file")
+def test_previous_export_fails_or_keeps_a_link(tmp_path):
+    with convert_setup_assertions(), run_previous_cluster(tmp_path / "cluster") as cluster:
+        cluster.restart_nodes(cluster.get_node_numbers(), CURRENT)
+        cluster.wait_for_newest_feature_version()
+        wait_until(lambda: cluster.run("import", "-", stdin=b"path,link_target\n/link,target\n",
+                                       expected_status=None).returncode == 0, "the new link")
+        result = cluster.run("export", "/", program=PREVIOUS.get_program_path("ridgeway"),
+                             expected_status=None)
+    assert result.returncode != 0 or "link_target" in result.stdout

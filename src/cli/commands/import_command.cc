@@ -1,6 +1,7 @@
 #include "base/check.h"
 #include "base/path.h"
 #include "cli/commands/commands.h"
+#include "cli/garbage/restore_guard.h"
 #include "cli/output.h"
 #include "cli/transfer/entry_json.h"
 #include "cli/transfer/import_source.h"
@@ -16,6 +17,7 @@ struct ImportArguments {
   ParseOptions parse_options;
   ImportOptions options;
   std::optional<std::string> mirror_path;
+  std::optional<uint64_t> max_removal_count;
   bool dry_run = false;
   bool allows_empty = false;
 };
@@ -52,9 +54,31 @@ Status CheckMirrorInput(const InputIndex& input, const ImportArguments& argument
       QuoteText(*arguments.mirror_path));
 }
 
+// A mirror creates files whose locations may be queued, or belong to files outside its input. So
+// it runs under the guard of a restore. The input has no age, so freed data cannot be detected.
+Status RunUnderGarbageGuard(Session& session, const std::string& root_path, ImportOptions options,
+                            absl::FunctionRef<Status(const ImportOptions&)> write_entries) {
+  const pb::BackupMetadata no_metadata;
+  RestoreGuard guard(session, no_metadata, /*is_same_cluster=*/true, /*accepts_freed_data=*/true);
+  RIDGEWAY_RETURN_IF_ERROR(
+      AddContext("--mirror needs the admin role and every shard to suspend the garbage delivery",
+                 guard.ObserveQueues(/*restores_settings=*/false)));
+  options.check_before_batch = [&] { return guard.CheckBeforeCreates(); };
+  options.on_create_result = [&](const EntryRecord&, ErrorCode code) {
+    if (code == ErrorCode::kOutcomeUnknown) guard.RecordUnknownOutcome();
+  };
+  const auto is_in_input = [&](const Location& location) {
+    return options.input->HasLocation(location);
+  };
+  return guard.RunUnderSuspension("mirror " + root_path, /*expects_sharing=*/false,
+                                  {is_in_input, options.input->MakeLocationFilter()}, is_in_input,
+                                  [&] { return write_entries(options); });
+}
+
 // For --update and --mirror, which must know the whole input before their first write.
-Result<ImportSummary> UpdateEntries(const ClientConfig& config, ImportSource& source,
-                                    const ImportArguments& arguments, uint64_t& removed_count) {
+Result<ImportSummary> UpdateEntries(Session& session, const ClientConfig& config,
+                                    ImportSource& source, const ImportArguments& arguments,
+                                    uint64_t& removed_count) {
   RIDGEWAY_ASSIGN_OR_RETURN(root_path, NormalizePath(arguments.mirror_path.value_or("/")));
   RIDGEWAY_ASSIGN_OR_RETURN(first_pass, source.Reopen());
   const InputIndex input = InputIndex::Build(
@@ -67,19 +91,29 @@ Result<ImportSummary> UpdateEntries(const ClientConfig& config, ImportSource& so
 
   RIDGEWAY_RETURN_IF_ERROR(CheckMirrorInput(input, arguments));
   RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config));
-  RIDGEWAY_RETURN_IF_ERROR(RenameConflictingEntries(*client, root_path, input));
+  RIDGEWAY_ASSIGN_OR_RETURN(conflicts,
+                            PlanMirror(*client, root_path, input, arguments.max_removal_count));
   options.removes_absent_attributes = true;
-  RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, source, options));
-  if (summary.status.ok() && source.consumed_bytes() != first_pass->consumed_bytes()) {
-    summary.status = MakeArgumentError("the input has changed during the import");
-  }
-  summary.status = summary.status.ok()
-                       ? RemoveObsoleteEntries(*client, root_path, input, removed_count)
-                       : AddContext("--mirror has removed nothing", summary.status);
-  return summary;
+  std::optional<ImportSummary> summary;
+  const auto write_entries = [&](const ImportOptions& guarded_options) -> Status {
+    RIDGEWAY_RETURN_IF_ERROR(RenameConflictingEntries(*client, conflicts));
+    RIDGEWAY_ASSIGN_OR_RETURN(imported, ImportEntries(config, source, guarded_options));
+    summary = std::move(imported);
+    if (summary->status.ok() && source.consumed_bytes() != first_pass->consumed_bytes()) {
+      summary->status = MakeArgumentError("the input has changed during the import");
+    }
+    RIDGEWAY_RETURN_IF_ERROR(AddContext("--mirror has removed nothing", summary->status));
+    return RemoveObsoleteEntries(*client, root_path, input, removed_count);
+  };
+  Status status = RunUnderGarbageGuard(session, root_path, options, write_entries);
+  if (!summary) return status;
+  summary->status = std::move(status);
+  return *std::move(summary);
 }
 
 Status RunImport(Session& session, const ImportArguments& arguments) {
+  if (arguments.max_removal_count && !arguments.mirror_path)
+    return MakeArgumentError("--max-removals requires --mirror");
   ParseOptions parse_options = arguments.parse_options;
   parse_options.is_update = arguments.options.update || arguments.mirror_path;
   const auto open = parse_options.is_update && !arguments.dry_run ? ImportSource::OpenRereadable
@@ -92,9 +126,10 @@ Status RunImport(Session& session, const ImportArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
   uint64_t removed_count = 0;
-  RIDGEWAY_ASSIGN_OR_RETURN(summary, parse_options.is_update
-                                         ? UpdateEntries(config, *source, arguments, removed_count)
-                                         : ImportEntries(config, *source, arguments.options));
+  RIDGEWAY_ASSIGN_OR_RETURN(summary,
+                            parse_options.is_update
+                                ? UpdateEntries(session, config, *source, arguments, removed_count)
+                                : ImportEntries(config, *source, arguments.options));
   if (summary.status.ok()) RIDGEWAY_RETURN_IF_ERROR(CheckInputIsNotEmpty(*source, arguments));
   const uint64_t entry_count = summary.created_file_count + summary.updated_file_count +
                                summary.existing_file_count + summary.directory_count;
@@ -126,6 +161,8 @@ void AddImportCommand(Command& root) {
                "Change existing files; a line's version must match")
       .AddText("--mirror", arguments->mirror_path,
                "As --update, and then remove what the input lacks below this directory")
+      .AddInteger<uint64_t>("--max-removals", arguments->max_removal_count,
+                            "The most entries that --mirror may remove, besides renamed files")
       .AddFlag("--keep-going", arguments->options.keep_going,
                "Report each failed line and continue")
       .AddFlag("--dry-run", arguments->dry_run,

@@ -7,8 +7,10 @@
 
 #include "base/attribute_block.h"
 #include "base/errors.h"
+#include "base/injected_bug.h"
 #include "base/path.h"
 #include "cli/progress_bar.h"
+#include "protocol/scan_selector.h"
 
 namespace ridgeway {
 namespace {
@@ -67,11 +69,21 @@ void InputIndex::AddPath(const EntryRecord& record, std::string_view root_path) 
   }
 }
 
+bool InputIndex::HasLocation(const Location& location) const {
+  if (IsBugInjected("mirror_frees_renamed_file")) return false;
+  return std::ranges::binary_search(locations_, kSortKey(location), {}, kSortKey);
+}
+
+std::string InputIndex::MakeLocationFilter() const {
+  LocationFilter filter(locations_.size());
+  for (const Location& location : locations_) filter.AddLocation(location);
+  return filter.bytes();
+}
+
 std::vector<Location> InputIndex::FindLocations(std::span<const Location> locations) const {
   std::vector<Location> found;
   for (const Location& location : locations) {
-    if (std::ranges::binary_search(locations_, kSortKey(location), {}, kSortKey))
-      found.push_back(location);
+    if (HasLocation(location)) found.push_back(location);
   }
   return found;
 }

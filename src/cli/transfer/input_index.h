@@ -31,6 +31,11 @@ class InputIndex {
 
   bool has_paths() const { return !kinds_.empty(); }
 
+  bool HasLocation(const Location& location) const;
+
+  // Returns a LocationFilter with all locations.
+  std::string MakeLocationFilter() const;
+
   // Returns those of `locations` that a record has.
   std::vector<Location> FindLocations(std::span<const Location> locations) const;
 

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "base/errors.h"
-#include "base/injected_bug.h"
 #include "base/path.h"
 #include "cli/concurrent_calls.h"
 #include "cli/interrupt.h"
@@ -15,6 +14,8 @@ namespace {
 
 // RunConcurrentCalls goes on after an error, so this many removals may follow one.
 constexpr size_t kBatchEntryCount = 4096;
+constexpr uint64_t kDefaultRemovalPercent = 10;
+constexpr uint64_t kMinDefaultRemovalLimit = 100;
 
 // A missing root has no entries. A root that goes during the walk is an error.
 Status VisitEntries(Client& client, const std::string& root_path,
@@ -38,9 +39,8 @@ Status RemoveEntries(Client& client, const InputIndex& input, std::vector<NamedE
       done(status.code() == ErrorCode::kNotFound ? Status() : status);
     };
     if (entry.is_directory()) return async_client.Rmdir(path, std::move(count_removal));
-    DeleteOptions options{.if_version = entry.version};
-    if (!IsBugInjected("mirror_frees_renamed_file"))
-      options.kept_locations = input.FindLocations(entry.locations);
+    const DeleteOptions options{.if_version = entry.version,
+                                .kept_locations = input.FindLocations(entry.locations)};
     async_client.Delete(path, options, [count_removal](const Result<Entry>& deleted) {
       count_removal(deleted.status());
     });
@@ -52,15 +52,31 @@ Status RemoveEntries(Client& client, const InputIndex& input, std::vector<NamedE
 
 }  // namespace
 
-Status RenameConflictingEntries(Client& client, const std::string& root_path,
-                                const InputIndex& input) {
+Result<std::vector<NamedEntry>> PlanMirror(Client& client, const std::string& root_path,
+                                           const InputIndex& input,
+                                           std::optional<uint64_t> max_removal_count) {
   // The input has no path below such an entry, so none of them is below another.
   std::vector<NamedEntry> conflicts;
+  uint64_t entry_count = 0;
+  uint64_t removal_count = 0;
   RIDGEWAY_RETURN_IF_ERROR(VisitEntries(client, root_path, [&](NamedEntry& item) {
+    ++entry_count;
     const std::optional<EntryKind> kind = input.FindKind(item.name);
-    if (kind && kind != GetEntryKind(item.entry)) conflicts.push_back(std::move(item));
+    if (kind == GetEntryKind(item.entry)) return Status();
+    if (input.FindLocations(item.entry.locations).empty()) ++removal_count;
+    if (kind) conflicts.push_back(std::move(item));
     return Status();
   }));
+  const uint64_t limit = max_removal_count.value_or(
+      std::max(kMinDefaultRemovalLimit, entry_count * kDefaultRemovalPercent / 100));
+  if (removal_count <= limit) return conflicts;
+  return MakeArgumentError(
+      "--mirror would remove {} of the {} entries below {}, which exceeds the limit of {}, and has "
+      "changed nothing; the input may be truncated; if it is complete, pass --max-removals {}",
+      removal_count, entry_count, QuoteText(root_path), limit, removal_count);
+}
+
+Status RenameConflictingEntries(Client& client, const std::vector<NamedEntry>& conflicts) {
   const auto rename = [&](AsyncClient& async_client, size_t index, StatusCallback done) {
     const auto& [path, entry] = conflicts[index];
     async_client.Rename(

@@ -93,9 +93,11 @@ Status CheckExtensions(const Principal& principal, const Request& request) {
   }
   if (extensions.Has(kRelocationExtension) &&
       (principal.role != Role::kAdmin || extensions.flags != kRelocationExtension || request.size ||
-       request.mtime_ns || !request.keeps_mtime)) {
+       request.mtime_ns || !request.keeps_mtime || !request.if_version ||
+       request.locations.empty())) {
     return Status(ErrorCode::kReadOnly,
-                  "in a sealed tree only an administrator can update, and only the locations");
+                  "in a sealed tree only an administrator can update, and only the locations, with "
+                  "if_version and at least one location");
   }
   return extensions.Has(kAttributesExtension) ? CheckAttributes(request) : Status();
 }

@@ -18,7 +18,10 @@ ErrorCode CheckExtensions(Operation operation, uint32_t flags, std::string_view 
   const Principal principal{.role = role, .grants = {{"/", Access::kWrite}}};
   return CheckRequest(principal, {.operation = operation,
                                   .path = "/a",
+                                  .if_version = 1,
                                   .keeps_mtime = true,
+                                  .has_locations = true,
+                                  .locations = {{1, 2}},
                                   .extensions = {flags, fields}})
       .code();
 }
