@@ -117,6 +117,12 @@ bool NodeTracker::IsFromOtherHistory(const pb::GroupReport& report) const {
 
 bool NodeTracker::AcceptReport(pb::NodeReport report) {
   auto& groups = *report.mutable_groups();
+  // If the two histories share no member, no replica reports their conflict.
+  if (absl::c_any_of(groups, [this](const pb::GroupReport& group) {
+        return group.term_start_index() != 0 && IsFromOtherHistory(group);
+      })) {
+    report.mutable_replica_problems()->add_conflicting_peers(report.node());
+  }
   groups.erase(std::remove_if(groups.begin(), groups.end(),
                               std::bind_front(&NodeTracker::IsFromOtherHistory, this)),
                groups.end());

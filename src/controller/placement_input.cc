@@ -16,6 +16,25 @@ PlacementHealth GetPlacementHealth(const pb::NodeRecord& node, const pb::NodeRep
   return is_faulty ? PlacementHealth::kFaulty : PlacementHealth::kHealthy;
 }
 
+// Returns the nodes that a current report names as holding another history. A conflict does not
+// show which side is the fork, so the reports of both sides count.
+std::set<NodeId> FindConflictingNodes(const ClusterMap& map, const PlacementSources& sources) {
+  std::set<NodeId> nodes;
+  std::set<std::string_view> addresses;
+  for (const auto& [id, record] : map.nodes()) {
+    const pb::NodeReport* report = sources.find_node_report(id);
+    if (report == nullptr) continue;
+    const auto& peers = report->replica_problems().conflicting_peers();
+    nodes.insert(peers.begin(), peers.end());
+    addresses.insert(report->conflicting_map_addresses().begin(),
+                     report->conflicting_map_addresses().end());
+  }
+  for (const auto& [id, record] : map.nodes()) {
+    if (addresses.contains(record.address())) nodes.insert(id);
+  }
+  return nodes;
+}
+
 }  // namespace
 
 NodeCondition GetNodeCondition(const pb::NodeRecord& node, const pb::NodeReport* report,
@@ -34,9 +53,15 @@ PlacementInput BuildPlacementInput(const ClusterMap& map, const PlacementSources
                        .initial_node_count = map.settings().initial_node_count()};
   std::map<GroupId, std::vector<NodeId>> diverged_nodes;
   const HostTable hosts(map);
+  const std::set<NodeId> conflicting_nodes = FindConflictingNodes(map, sources);
   for (const auto& [id, record] : map.nodes()) {
     PlacementNode& node = input.nodes.emplace_back(
         PlacementNode{id, record.failure_domain(), sources.get_condition(record)});
+    // The operator may stop it at any time. A suspect node keeps its replicas, receives none, and
+    // suspends rebalancing.
+    if (node.condition == NodeCondition::kAvailable && conflicting_nodes.contains(id)) {
+      node.condition = NodeCondition::kSuspect;
+    }
     const pb::NodeReport* report = sources.find_node_report(id);
     node.host_index = hosts.GetHostIndex(id);
     node.health = GetPlacementHealth(record, report, hosts);

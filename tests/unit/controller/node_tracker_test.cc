@@ -1,6 +1,6 @@
 #include "controller/node_tracker.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "simulation/environment/simulator.h"
 
@@ -199,6 +199,25 @@ TEST_F(NodeTrackerTest, IgnoresADeposedLeaderAndAStaleRouteDelta) {
   EXPECT_EQ(editor_.map().GetRouteVersion(kFirstShard), 3);
   report_shard(1, 5, 3, 4);
   EXPECT_EQ(editor_.map().GetRouteVersion(kFirstShard), 4);
+}
+
+TEST_F(NodeTrackerTest, LeaderOfAnotherHistoryIsConflictingUntilItStopsLeading) {
+  const auto get_conflicting_peers = [this] {
+    return tracker_.reports().FindNode(1)->report.replica_problems().conflicting_peers();
+  };
+  pb::GroupReport group;
+  group.set_group(kFirstShard);
+  group.set_term_start_index(5);
+  group.mutable_observation()->set_term(2);
+  group.mutable_observation()->add_voters(1);
+  Report(1, group);
+  Report(1, group);
+  EXPECT_THAT(get_conflicting_peers(), testing::IsEmpty());
+  group.mutable_observation()->add_voters(9);  // The map has no such node.
+  Report(1, group);
+  EXPECT_THAT(get_conflicting_peers(), testing::ElementsAre(1));
+  Report(1);
+  EXPECT_THAT(get_conflicting_peers(), testing::IsEmpty());
 }
 
 }  // namespace
