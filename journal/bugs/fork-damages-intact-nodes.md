@@ -57,3 +57,24 @@ Exceptions for these three would have left a heuristic whose failure is an outag
 - Calls and reports crossed between the sides, until [a later fix](calls-cross-between-histories.md). Dropping them failed two cases of `test_old_disks.py`. In one, the two serving nodes isolated each other after a lone witness had returned.
 
 Clients do not compare histories. One that already has an address of the fork can still use it.
+
+## Placement moved intact replicas onto the fork
+
+`RandomRollbackTest` failed 2 of 48 seeds, and 5 after the changes for unhealthy hosts, which also shifted its seeds. There were two causes:
+
+- A fork's leader followed the intact map's targets, and so added intact nodes to its own history. It now ignores them (f3ebd4a1).
+- To the intact controller, the fork's nodes were available and empty. In all four seeds that we traced, the first harmful move was for balance, and came after a replica had logged a conflict.
+  A destination with the fork's replica of that shard never caught up. Nodes whose intact replica had been removed later showed conflicts at the fork's indexes. When the fork was stopped, lookups failed.
+
+The rule: an available node that a current report names as conflicting, by its log or by its map, is *suspect* for placement, like a silent one. It keeps its replicas, is no destination of a move, and suspends rebalancing.
+A leader whose group report comes from another history counts too, since two histories without a common member exchange no append. Before, 6 of 96 seeds failed; with the rule, 0 of 400.
+
+| Option | Result |
+| --- | --- |
+| Only suspend rebalancing | Not built. A repair would still prefer the fork's empty nodes |
+| Also exclude each node with a diverged replica | Not built. That state lasts until an operator acts, so one stray replica would stop placement long after the fork. It excludes the node for that group only, as before |
+| Exclude only the fork's side | Impossible, as above. So the fork's reports can name intact nodes, and a repair can wait for the operator |
+
+The evidence ends by itself: a node's report is erased when it goes down, and a replica with a leader forgets a conflict after 10 s.
+
+Still open, by reading: a move that starts before any conflict is reported is not cancelled, a repair can choose a fork's follower that no report names, and a *new* shard can get a follower on a suspect node.
