@@ -77,4 +77,7 @@ A leader whose group report comes from another history counts too, since two his
 
 The evidence ends by itself: a node's report is erased when it goes down, and a replica with a leader forgets a conflict after 10 s.
 
-Still open, by reading: a move that starts before any conflict is reported is not cancelled, a repair can choose a fork's follower that no report names, and a *new* shard can get a follower on a suspect node.
+Still open, the first and last with an expected failure in `ConflictPlacementTest`: a move that starts before any conflict is reported is not cancelled, a repair can choose a fork's follower that no report names, and a *new* shard can get a follower on a suspect node.
+
+Independently of this rule, `test_fork_of_an_accepted_old_copy_is_reported_and_isolated` is flaky: a lookup through an intact seed gets the fork's `not_found`. It failed 7 of 48 runs without the rule, 1 of 12 with it,
+and 2 of 48 with it and without the host's route cache. The fork's node is still a voter there, which is the likely cause; we have not traced it.

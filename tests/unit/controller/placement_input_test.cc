@@ -1,6 +1,7 @@
 #include "controller/placement_input.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace ridgeway {
 namespace {
@@ -116,6 +117,32 @@ TEST_F(ConflictPlacementTest, RepairUsesOnlyNodesWithoutAConflict) {
   report_.mutable_replica_problems()->add_conflicting_peers(4);
   failed_node_ = 3;
   EXPECT_THAT(PlanDestinations(), testing::ElementsAre(5));
+}
+
+TEST_F(ConflictPlacementTest, KnownIssueMoveThatPrecedesTheConflictIsNotRedirected) {
+  pb::MapDelta delta;
+  delta.set_version(2);
+  pb::GroupRecord& group = *delta.add_changes()->mutable_group() = *map_.FindGroup(3);
+  group.set_target_voters(2, 4);
+  map_.ApplyDelta(delta);
+  report_.mutable_replica_problems()->add_conflicting_peers(4);
+  const std::set<NodeId> destinations = PlanDestinations();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(destinations, testing::ElementsAre(5)), "destinations");
+}
+
+TEST_F(ConflictPlacementTest, KnownIssueNewShardUsesAConflictingNodeForItsFailureDomain) {
+  pb::MapDelta delta;
+  delta.set_version(2);
+  for (const NodeId id : {3, 5, 6}) {
+    pb::NodeRecord& node = *delta.add_changes()->mutable_node();
+    node.set_id(id);
+    node.set_up(true);
+    node.set_failure_domain("domain-1");
+  }
+  map_.ApplyDelta(delta);
+  report_.mutable_replica_problems()->add_conflicting_peers(4);
+  const std::set<NodeId> destinations = PlanDestinations();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(destinations.contains(4)), "destinations");
 }
 
 }  // namespace
