@@ -18,7 +18,7 @@
 | The p99 as the first timeout | The p99 after an overload is 4.9, with a limit of 3.6 † |
 | The rule that no hedge goes to a slow node | That p99 is 460, and was 4.0 on an earlier base † |
 
-† Weak evidence. The queue trigger still started false plans in general surges, and `LookupsRecoverFromAnOverload` fails by a small margin for one of eight other seeds. Repeat these three first.
+† Weak evidence. The queue trigger still started false plans in general surges, and [after overloads](hot-read-start.md#false-plans-after-a-general-overload). Repeat these three first.
 
 A plan cannot yet replace `SlowNodes`, because it moves only what fills a typical follower to 90%, and then waits 500 ms. The clients' marks are a feedback loop that goes on until the queue is gone. To delete them,
 a plan needs such a loop too. Each change of a plan must reach every client, so it can change only a few times a second.

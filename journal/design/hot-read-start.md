@@ -72,3 +72,20 @@ With `--nodes 8 --clients 8000 --capacity 35000 --round-trip-ms 0.15`, for the l
 | A peer reported the delay of its last frame, often one of an empty queue. A general surge then started 12 to 20 plans, and its p99 rose from 500 to 660 | Any late frame of the last 6 ms counts. None of 8 seeds has a plan |
 
 The test of the last case had passed with its one seed, and would have failed with five of six others. This trigger was not compared on real nodes, and nothing here was run on separate machines.
+
+## False plans after a general overload
+
+`LookupsRecoverFromAnOverload` failed with a p99 of 4.2 ms, against a limit of 3.4. The queues of an overload end one by one, so about 0.8 s after its end the last one looks local. Its plan moved reads to saturated
+followers, whose new send intervals prolonged the recovery by up to 0.7 s. Every seed with a late recovery had such a plan. One came from the older rate detector, and the others from the queue trigger.
+
+| Guard | Seeds with a plan | Recovered p99, ms |
+| --- | --- | --- |
+| None | 1 of 8 | Up to 4.2 in the 8. Without a plan, 1.8 to 2.0 |
+| No plan for 1.5 s after a queue that has lasted 200 ms | 5 of 16. The guard changed none of the 8 | Up to 147 |
+| The same after a delay of 50 ms | 6 of 8, mostly chosen among the failures | Up to 184 |
+| **The same after saturation without many first attempts** | 0 of 24 | 1.8 to 2.0 |
+
+**Wrong guess:** that an overloaded node has a long queue. Send intervals hold it at 5 to 10 ms. What shows the overload is a loop that is always busy, while first attempts take under three quarters of its capacity
+and are no more than a typical node's. A flood still starts a plan at once. The cost: a moderately hot shard waits up to 1.5 s longer after such an overload.
+
+Even without a plan, the last calls that wait for a send interval end about 1.9 s after the overload, and the test measures from 2 s.

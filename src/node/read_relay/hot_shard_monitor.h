@@ -79,6 +79,7 @@ class HotShardMonitor {
   double GetHotRate() const;
   ReadDemand CreateDemand(double read_rate) const;
 
+  bool IsInGeneralOverload() const;
   void DetectQueuedShard(TimePoint now);
   void DetectHotShard(TimePoint now);
   HotState& StartPlan(ShardId shard, ShardLoad& load, double rise, TimePoint now);
@@ -100,6 +101,7 @@ class HotShardMonitor {
   double normal_rate_ = 0;  // See GetNormalRate.
   size_t hot_count_ = 0;
   std::optional<TimePoint> queue_queried_at_;  // While a shard that is not hot has a queue.
+  TimePoint overload_recovery_end_;            // Until then, only a flood starts a plan.
   std::optional<TimePoint> overloaded_since_;
   Duration excess_delay_{};  // Since then, of a queue that is served at the hot rate.
 
