@@ -296,16 +296,26 @@ void ReplicaSnapshots::SendTo(NodeId peer) {
       });
 }
 
+bool ReplicaSnapshots::IsTransferObsolete(NodeId peer) {
+  if (state_.conditions.is_state_mismatched) return true;
+  if (sending_term_ == 0) return state_.leader != kNoNode;
+  Leader* leader = consensus_.GetLeader();
+  if (leader == nullptr || state_.term != sending_term_) return true;
+  const Progress* follower = leader->GetReplicator().FindFollower(peer);
+  return follower == nullptr ||
+         host_.loop.Now() >
+             follower->reply_time + kFollowerTimeoutCount * host_.options.election_timeout;
+}
+
 void ReplicaSnapshots::CancelObsoleteTransfers() {
   std::erase_if(senders_, [&](const auto& sender) {
-    if (state_.conditions.is_state_mismatched) return true;
-    if (sending_term_ == 0) return state_.leader != kNoNode;
-    Leader* leader = consensus_.GetLeader();
-    if (leader == nullptr || state_.term != sending_term_) return true;
-    const Progress* follower = leader->GetReplicator().FindFollower(sender.first);
-    return follower == nullptr ||
-           host_.loop.Now() >
-               follower->reply_time + kFollowerTimeoutCount * host_.options.election_timeout;
+    if (!IsTransferObsolete(sender.first)) return false;
+    // Otherwise the leader would start no other transfer to that follower in its term.
+    if (Leader* leader = consensus_.GetLeader();
+        leader != nullptr && state_.term == sending_term_) {
+      leader->GetReplicator().FinishSnapshot(sender.first, /*index=*/0);
+    }
+    return true;
   });
 }
 

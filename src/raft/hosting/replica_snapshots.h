@@ -119,6 +119,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   void UpdateSuspension();
   void LimitSuspendedLeadership();
 
+  bool IsTransferObsolete(NodeId peer);
   void RequestSnapshotIfDue();
   void HandleRequest(NodeId sender, const Message& request);
 

@@ -49,13 +49,13 @@ pb::CallHistory DescribeCall(const ShardContext& context, ShardId callee) {
 
 Status CheckCallHistory(const ShardContext& context, const pb::CallHistory& call) {
   if (LeaderLacksEntry(context.group, {call.callee_term(), call.callee_index()})) {
-    RIDGEWAY_COVER("shard.callee_of_other_history");
+    RIDGEWAY_COVER("fork.callee_of_other_history");
     return MakeOtherHistoryError(context.state.shard());
   }
   if (raft::LacksEntry(raft::DecodeHistory(call.caller_history()),
                        GetRecordedPosition(context.node.cluster, call.caller_shard())) &&
       !IsOutsideOwnMap(context)) {
-    RIDGEWAY_COVER("shard.caller_of_other_history");
+    RIDGEWAY_COVER("fork.caller_of_other_history");
     return MakeOtherHistoryError(call.caller_shard());
   }
   return {};

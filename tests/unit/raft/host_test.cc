@@ -377,6 +377,21 @@ TEST_F(HostTest, SnapshotTransferStartsAgainAfterALongOutageOfTheBulkConnection)
   EXPECT_TRUE(cluster.ConfirmRead(3, kGroup));
 }
 
+TEST_F(HostTest, SnapshotTransferStartsAgainAfterALongPauseOfTheFollower) {
+  cluster.GetMachine(3).Kill();
+  WriteUntilCompacted();
+  cluster.GetNetwork().SetFilter([](const simulation::Message& message) {
+    return message.kind != simulation::MessageKind::kBulkPeer;
+  });
+  StartNode(3);
+  RunFor(1s);
+  cluster.GetMachine(3).Pause();
+  RunFor(60s);
+  cluster.GetNetwork().SetFilter(nullptr);
+  cluster.GetMachine(3).Resume();
+  EXPECT_TRUE(cluster.ConfirmRead(3, kGroup));
+}
+
 TEST_F(HostTest, DamagedSnapshotIsRebuiltFromTheLeader) {
   WriteUntilCompacted();
   cluster.GetMachine(2).Kill();
