@@ -49,3 +49,17 @@ had exposed: the client had learned of the overload only from a follower's late 
 **Test.** `BlockedClientTest.ClientThatIsCutOffFromAnOverloadedLeaderWritesThroughAFollower`, which was an expected failure.
 
 **Cost.** The probes. The first write after the cut took 4.5 s in that test.
+
+## A client that misses the overload
+
+`OverloadCausesNoForwarding` failed again when unrelated commits shifted the random stream, and then on 4 of 12 seeds, each time for one client of 3,000. The first suspect, the followers' own forwarding, was not involved.
+
+**Cause.** The client took the absence of a stated overload as evidence of a cut. A follower states its leader's delay only while log entries show one, and the leader's queue drains briefly
+during an overload: in one period of 200 ms, 89 of 1,819 redirects stated nothing. A client that had lost four rounds of writes, and whose first reply was such a redirect, forwarded without any probe.
+On one seed, the client had heard of the overload before its first lost write, which resets that state.
+
+**Fix.** A client that has seen no overload probes the leader's node after the third lost round, and a reply counts as a stated overload. No seed of 24 fails. That test now has about 2,000 probes.
+
+**Rejected.** A longer memory of the overload at the follower (not built): it would only narrow the gap, and would delay the forwarding after every short queue.
+
+**Cost.** One probe for each such silence. If the network loses only a client's large writes, which use TCP, the forwarding starts after 5 s instead of 500 ms, as it did in an overload.

@@ -9,7 +9,8 @@ namespace ridgeway {
 // then go through a follower.
 //
 // An overloaded leader drops writes too. So in an overload the evidence is the loss of probes to
-// the leader's node service, which has a queue of its own.
+// the leader's node service, which has a queue of its own. A client may miss every statement of an
+// overload, so an answered probe counts as one.
 class LeaderSilence {
  public:
   // For a timeout, or a refusal by the network. Returns true if the caller must send a probe.
@@ -23,7 +24,9 @@ class LeaderSilence {
     if (sent_at < round_end_) return false;
     if (round_count_++ == 0) silent_since_ = sent_at;
     round_end_ = now;
-    if (!has_seen_overload_ || now < next_probe_at_) return false;
+    // The reply arrives before the next round can start the forwarding.
+    if (!has_seen_overload_) return round_count_ == kMinRoundCount - 1;
+    if (now < next_probe_at_) return false;
     next_probe_at_ = now + kMinProbeInterval;
     ++unanswered_probe_count_;
     return true;
@@ -31,6 +34,7 @@ class LeaderSilence {
 
   void OnProbeReply(const Address& node, TimePoint now) {
     if (node != leader_) return;
+    has_seen_overload_ = true;
     unanswered_probe_count_ = 0;
     next_probe_at_ = now + kFirstProbeDelay;
   }
