@@ -82,9 +82,9 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
       reporter_(id(), {runtime.loop, options, copy_.map(), report_relay_, replicas_, monitor_,
                        relay_, scrubber_}),
       collector_(runtime.loop, messenger_, router_, caller_, copy_.map()),
-      control_service_(runtime.loop,
-                       {runtime.client_port, copy_, caller_, admin_events_, executor_, collector_,
-                        replicas_, group_reformer_, scrubber_, identity_.cluster().id()}),
+      control_service_(runtime.loop, {runtime.client_port, copy_, relay_, caller_, admin_events_,
+                                      executor_, collector_, replicas_, group_reformer_, scrubber_,
+                                      identity_.cluster().id()}),
       stop_timer_(runtime.loop) {}
 
 ControllerContext ClusterMember::CreateControllerContext() {

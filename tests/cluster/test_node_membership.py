@@ -69,3 +69,19 @@ def test_add_and_start_do_not_wait_for_a_removed_node(create_cluster):
         assert result.stderr.count("was removed") == 1
         assert str(cluster.get_node_directory(4)) in result.stderr
     assert [node["id"] for node in cluster.get_status()["nodes"]] == [1, 2, 3, 5]
+
+
+def test_status_from_a_removed_node_shows_the_latest_change(create_cluster):
+    cluster = create_cluster(node_count=4)
+    cluster.run("admin", "drain", 4)
+    cluster.stop_nodes(4)
+    cluster.run("admin", "remove", 4)
+    cluster.start()
+    config_path = cluster.directory / "removed.toml"
+    config_path.write_text(re.sub(r"seeds = \[[^]]*\]",
+                                  f'seeds = ["127.0.0.1:{cluster.get_node_port(4)}"]',
+                                  cluster.config_path.read_text()))
+    for state in ("off", "on") * 4:
+        cluster.run("admin", "balancer", state)
+        status = cluster.run_json("--config", config_path, "status")
+        assert status["balancer_enabled"] == (state == "on")

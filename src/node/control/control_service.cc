@@ -28,6 +28,8 @@ constexpr size_t kMaxPayloadBytes = kMaxStreamFrameBytes - 64;  // Leaves room f
 constexpr Duration kDefaultTimeout = 10s;
 constexpr Duration kSecurityStateTimeout = 3s;
 constexpr Duration kQueryInterval = 20ms;
+constexpr Duration kMapFetchTimeout = 200ms;
+constexpr Duration kMapPollInterval = 5ms;
 
 // The cost of these grows with the cluster, and a monitoring script can repeat them at any rate.
 bool IsCostlyQuery(const pb::ControlRequest& request) {
@@ -216,7 +218,7 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
   }
   switch (request.kind_case()) {
     case pb::ControlRequest::kStatus:
-      return GetStatus(timeout, std::move(done));
+      return GetStatus(timeout, /*may_fetch_map=*/true, std::move(done));
     case pb::ControlRequest::kTop:
       return GetTop(timeout, std::move(done));
     case pb::ControlRequest::kListRoutes:
@@ -257,15 +259,37 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
   }
 }
 
-void ControlService::GetStatus(Duration timeout, DoneCallback done) {
-  dependencies_.collector.Collect(
-      ReportCollector::Detail::kStatus, timeout,
-      [this, done = std::move(done)](const std::vector<pb::NodeReport>& reports) mutable {
-        pb::ControlReply reply;
-        *reply.mutable_status() = BuildClusterStatus(dependencies_.copy.map(), reports);
-        reply.mutable_status()->set_cluster_id(dependencies_.cluster_id);
-        done(std::move(reply));
-      });
+// The local map may lag: a removed node gets no updates, and fetches them only after its reports.
+// The second collection includes the nodes that only the newer map has.
+void ControlService::GetStatus(Duration timeout, bool may_fetch_map, DoneCallback done) {
+  auto on_reports = [this, may_fetch_map, deadline = loop_.Now() + timeout,
+                     done = std::move(done)](const std::vector<pb::NodeReport>& reports) mutable {
+    const ClusterMap& map = dependencies_.copy.map();
+    const auto newest = std::ranges::max_element(reports, {}, &pb::NodeReport::map_version);
+    const TimePoint fetch_deadline = loop_.Now() + kMapFetchTimeout;
+    if (may_fetch_map && newest != reports.end() && newest->map_version() > map.version() &&
+        fetch_deadline + kMapFetchTimeout < deadline) {
+      dependencies_.map_relay.ExpectVersion(newest->map_version(), newest->node());
+      return WaitForMapVersion(newest->map_version(), fetch_deadline,
+                               [this, deadline, done = std::move(done)]() mutable {
+                                 GetStatus(std::max(deadline - loop_.Now(), kMapFetchTimeout),
+                                           /*may_fetch_map=*/false, std::move(done));
+                               });
+    }
+    pb::ControlReply reply;
+    *reply.mutable_status() = BuildClusterStatus(map, reports);
+    reply.mutable_status()->set_cluster_id(dependencies_.cluster_id);
+    done(std::move(reply));
+  };
+  dependencies_.collector.Collect(ReportCollector::Detail::kStatus, timeout, std::move(on_reports));
+}
+
+void ControlService::WaitForMapVersion(uint64_t version, TimePoint deadline, Task done) {
+  if (dependencies_.copy.map().version() >= version || loop_.Now() >= deadline) return done();
+  loop_.StartTimer(kMapPollInterval,
+                   guard_.Wrap([this, version, deadline, done = std::move(done)]() mutable {
+                     WaitForMapVersion(version, deadline, std::move(done));
+                   }));
 }
 
 void ControlService::GetTop(Duration timeout, DoneCallback done) {

@@ -8,6 +8,7 @@
 
 #include "controller/partition_executor.h"
 #include "node/cluster_map/map_copy.h"
+#include "node/cluster_map/map_relay.h"
 #include "node/control/group_reformer.h"
 #include "node/local_replicas.h"
 #include "node/reporting/event_sender.h"
@@ -26,6 +27,7 @@ class ControlService {
   struct Dependencies {
     ClientPort& port;
     const MapCopy& copy;
+    MapRelay& map_relay;
     raft::GroupCaller& caller;
     EventSender& events;
     PartitionExecutor& executor;
@@ -51,7 +53,10 @@ class ControlService {
   void RunAdminRequest(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
   // For ChangeKind::kShardSteps.
   void OrderShardSteps(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
-  void GetStatus(Duration timeout, DoneCallback done);
+  // With `may_fetch_map`, starts again after a fetch if a node reports a newer map.
+  void GetStatus(Duration timeout, bool may_fetch_map, DoneCallback done);
+  // Runs `done` when the local map has `version`, or at `deadline`.
+  void WaitForMapVersion(uint64_t version, TimePoint deadline, Task done);
   void GetTop(Duration timeout, DoneCallback done);
   void FetchSecurityState(Duration timeout, DoneCallback done);
   void RelayToShard(pb::RelayRequest request, const pb::ChangeStamp& stamp, Duration timeout,
