@@ -1,5 +1,7 @@
 #include "bench/run/cluster_monitor.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <chrono>
 #include <filesystem>

@@ -147,7 +147,7 @@ void UnreachableLeaderHandover::ScheduleHandover() {
   const Duration phase = context_.loop.GetWallTimeNs() * 1ns % period;
   handover_timer_.Start((slot * context_.state.shard() + period - phase) % period, [this] {
     if (context_.loop.Now() >= evidence_expiry_) return;
-    RIDGEWAY_COVER("shard.unreachable_leader_hands_over");
+    RIDGEWAY_COVER("handover.leader_unreachable");
     spdlog::warn(
         "event=leader_unreachable shard={} message=[many client hosts get no replies from this "
         "node]",

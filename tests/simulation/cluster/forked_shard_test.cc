@@ -1,5 +1,6 @@
 // The former voters of a shard are rolled back at block level, and the controller is not.
 
+#include "base/coverage.h"
 #include "simulation/cluster/cluster_fixture.h"
 
 namespace ridgeway::simulation {
@@ -162,7 +163,9 @@ class ForkedShardCallTest : public ForkedShardTest {
 
 TEST_P(ForkedShardCallTest, ForkRenamesNothingIntoAnotherShard) {
   EndPartition();
+  const uint64_t initial_count = GetCoverageCounts().at("fork.caller_of_other_history");
   EXPECT_NE(Rename(*fork_client_, "/forked/earlier", "/intact/copy"), ErrorCode::kOk);
+  EXPECT_GT(GetCoverageCounts().at("fork.caller_of_other_history"), initial_count);
   EXPECT_EQ(Lookup("/intact/copy"), ErrorCode::kNotFound);
   EXPECT_EQ(Rename(*client_, "/forked/later", "/intact/copy"), ErrorCode::kOk);
 }

@@ -113,7 +113,7 @@ TEST_F(BackupFileTest, RefusesInvalidNames) {
 
 TEST_F(BackupFileTest, RefusesOtherFormats) {
   std::string bytes = WriteBackup();
-  bytes[kBackupMagic.size()] = kBackupFormatVersionWithAttributes + 1;
+  bytes[kBackupMagic.size()] = kBackupFormatVersionWithParts + 1;
   EXPECT_EQ(ReadBackup(bytes).code(), ErrorCode::kVersionMismatch);
   EXPECT_THAT(ReadBackup(R"({"path": "/a"})").status().message(), HasSubstr("is not a backup"));
 }
