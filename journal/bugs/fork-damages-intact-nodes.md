@@ -79,5 +79,24 @@ The evidence ends by itself: a node's report is erased when it goes down, and a 
 
 Still open, the first and last with an expected failure in `ConflictPlacementTest`: a move that starts before any conflict is reported is not cancelled, a repair can choose a fork's follower that no report names, and a *new* shard can get a follower on a suspect node.
 
-Independently of this rule, `test_fork_of_an_accepted_old_copy_is_reported_and_isolated` is flaky: a lookup through an intact seed gets the fork's `not_found`. It failed 7 of 48 runs without the rule, 1 of 12 with it,
-and 2 of 48 with it and without the host's route cache. The fork's node is still a voter there, which is the likely cause; we have not traced it.
+## Referrals led new clients to the fork
+
+`test_fork_of_an_accepted_old_copy_is_reported_and_isolated` failed 7 of 48 runs: a lookup through an intact seed got the fork's `not_found`. We guessed that the fork's node was reached as a voter of the shard.
+That was incomplete. With the node drained before the rollback, and 20 clients without a host cache, 16 of 16 runs still failed.
+
+`strace` showed the path. Before its handshake, a new client gets a *referral* from its seed: two random nodes that are up in the seed's map. It sends its first route query to one of them. The fork's node
+reports to the intact controller, so it is up there, and it answers with the fork's routes. One client in three of a three-node cluster went there. The host cache then repeated that result for each later client.
+
+| Option | Result |
+| --- | --- |
+| Refer only to nodes that have a replica, as routes do (chosen) | A fork's node that the intact side has replaced gets no new client, as the manual says. An empty node takes no share of the handshakes |
+| Also omit conflicting nodes from referrals | Not built; the next step. The daemon needs access to `ForkDetector`, and must refresh the list when a conflict starts. Routes would still name such a node, and clients send later route queries to any node that they know |
+| Omit every conflicting node from routes too | Narrowed earlier to nodes that are down: after a lone witness had returned, two serving nodes isolated each other |
+
+So a fork's node that is still a voter stays reachable through an intact seed, which is a known issue. The test had asserted the opposite with one client, although the manual does not promise it. It is now three tests:
+
+- With the node drained, 20 new clients get the intact answers while the fork runs. This fails without the rule.
+- With the node still a voter, every node reports the fork, both sides serve, and 20 new clients get the intact answers once the fork is stopped.
+- The former assertion, with 100 clients, is an expected failure.
+
+All three stop the node last, so that the intact map has it up from the start. With a simultaneous stop, no client reached the fork in about a quarter of the runs; we have not traced why.
