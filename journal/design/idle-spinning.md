@@ -13,3 +13,5 @@ of over 0.5 ms in 20 s, and 95 to 295 with a spinning process on each core.
 takes no more CPU than before. The limit to the loop's waits matters: the kernel lets a starved thread preempt real-time ones for up to 50 ms.
 
 Its CPU time is no load. A prototype reported it, and the balancer then saw every node at over 110%. The node subtracts it, and the benchmark reports it apart as `spin_cores`.
+
+[The main job](main-job.md#each-change-by-itself) has its gain.

@@ -1,0 +1,83 @@
+# `peak` with two threads a node: far from 900,000/s
+
+**Result.** With 200M entries, 420,000/s met all 14 valid windows of a run of 300 s, and 20 of all 30. With 16 void windows that run does not count, so no rate is established at that size.
+With 20M entries the lookup p99 at 600,000/s fell from 19-168 ms to 2.5-4.8. The aim of 900,000/s is above the capacity that we measured, 870,000/s.
+
+## Machines
+
+Each series had a new virtual machine of 32 AMD EPYC cores: 8 pinned real-time nodes of two threads, 15 generators, 25,000 clients, and no profile-guided optimization. Those that we identified were Zen 3.
+The bare echo held 1,500,000/s with a p99 under 2 ms on one of them, and had 3.7 to 63 ms on the others. We gave back six more after the echo alone, for 7.5 to 49 s of steal time in 12 s.
+No run had a wrong answer. Times are in ms.
+
+## All runs
+
+| Build | Entries | Rate, seconds | Lookup p99 | Write p99 | Node / generator µs | Windows met; void | Steal, s | Note |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The prototype | 200M | 600k, 130 | 3,892 | 11,409 | 26.5 (with spinning) / 23.1 | 0 of 13; 5 | 14 | 235,869 failures; 24 shards, 1.22 attempts an operation |
+| The same | 200M | 750k, 40 | 5,838 | 12,281 | 23.7 (with spinning) / 21.2 | 0 of 4; 0 | 0.9 | 670k served, 65,534 failures |
+| About 6a952966 | 100M | 480k, 120 | 3.8 | 11.6 | 24.7 / 22.4 | 0 of 12; 12 | 54 | |
+| The same | 100M | 580k, 60 | 9.2 | 19 | 22.6 / 20.6 | 0 of 6; 6 | 35 | Snapshot steps 12 ms apart |
+| The same | 10M | 600k, 20 | 2.2 | 6.7 | 20.0 / 18.3 | 0 of 2; 0 | 1.0 | |
+| The same | 10M | 600k to 800k, ten short runs | 4 to 801 | 6.9 to 63 | 17.0-20.8 / 15.6-19.0 | 0 | 0 to 3.5 | Spoiled: after `hot-read`, one node led no shard |
+| 6a952966, variants | 40M | 600k, 130; 700k, 120 | 20; 59 | 19; 24 | 21.8 / 19.7; 19.5 / 17.7 | 0 of 25; 13 | 68; 6.9 | |
+| fcf0ff44, 16 nodes | 20M | 450k, 20 | 2.5, 1.9, 1.7 | 12.8, 10.9, 8.2 | 27.5 / 23.9 | 2 of 6; 5 | 2.4 to 6 | Alternating with the next rows |
+| The same | 20M | 600k, 20 | 55, 19, 168 | 12.6, 7.8, 13.2 | 23.2 / 20.3 | 0 of 6; 2 | 0.2 to 2.4 | |
+| About af6772f8 | 20M | 450k, 20 | 1.7, 1.5, 1.6 | 8.0, 6.3, 13.8 | 22.8 / 21.4 | 4 of 6; 1 | 0.6 to 2.6 | |
+| The same | 20M | 600k, 20 | 2.8, 4.8, 2.5 | 13.8, 15.4, 15.3 | 19.8 / 18.7 | 0 of 6; 3 | 0.4 to 2.3 | The write p99 is worse than in 0.2.0 |
+| The same, variants | 20M | 620k, 90 | 3.0 | 9.0 | 19.6 / 17.7 | 4 of 9; 3 | 5.6 | |
+| 3cb84900, factor 4, fewer polls | 20M | 450k; 600k twice, 20 | 3.1; 17, 33 | 15; 21, 28 | 23.4 / 21.6 at 450k | 1 of 6; 0 | 1.3 | The route queries below |
+| 661bbe54 | 200M | 500k, 300 | 604 | 520 | 25.2 / 22.1 | 2 of 30; 28 | 300 | The two valid windows had 1.5 to 1.7 and 5.5 to 6.9 |
+| 661bbe54 | 200M | 420k, 300 | 1.9 | 7.9 | 26.3 / 23.1 | 20 of 30; 16 | 40 | |
+
+The last two ran one after the other, after a restart of the loaded cluster. Only the prototype failed a request.
+
+## Each change by itself
+
+Separate runs differ by more than any of these changes. So one run switched its variant every second, in random order. A cell is the median percentage of a second's lookups that took over 2 ms.
+The first two columns have 10 to 12 seconds for each variant and quartiles that overlap widely; the third has 22.
+
+| Variant | 600k, 40M, much steal | 700k, 40M | 620k, 20M | Decision |
+| --- | --- | --- | --- | --- |
+| Unchanged | 12 | 19 | 1.4 | |
+| No [idle threads](idle-spinning.md) | 36 | 29 | | They stay |
+| A busy loop polls every 100 µs, not 50 | 3.0 | 11 | 1.0 | **Kept.** It frees about 0.15 cores |
+| Cost factor 2 for receiving, not 8 | 9.8 | 8.6 | | |
+| Factor 4 | | | 0.9; 0.5 with the fewer polls | Not kept: three overload scenarios of the simulator fail with it. It deserves another attempt |
+| Node interval 50 µs; 70 µs | 4.2; 16 | -; 12 | | Costs 1.1; 0.3 to 0.6 cores |
+| Node interval 150 µs | | 18 | | Frees 0.45 cores |
+| Rounds every 300 µs; 600 µs | 13; 12 | -; 18 | | No gain |
+| Commits every 1.2 ms; 3 ms | 14 | 12 | | No clear gain, for writes either |
+| Urgent commits for renames | 14 | | | No clear gain for writes |
+| The I/O thread may queue 400 replies, not 96 | 22 | 31 | | Worse. So was 32, in a separate run |
+
+[Batching by senders](batching-by-senders.md) and the generators' touched heap were not measured alone. `lookup` and `create` alone, `node-fault`, the first version and etcd were not run, nor was any run unpinned.
+
+## Causes of missed windows
+
+- **Steal time.** All ten misses at 420,000/s were void. In the seven that we traced, the worst second had 0.3 to 0.6 s of steal, with slow tasks, wake-ups and syncs on most nodes at once. At 500,000/s, steal of 1 to 2 s in a second made queues of over 100 ms.
+- **One busy node.** With 10M to 40M entries, a node's busiest second has up to 1.7 times its mean, and it saturates near 125,000 lookups/s while the cluster has two idle cores. With 200M entries the ratio is 1.2 to 1.4.
+- **The first second.** A change made each client load its routes at its second lookup, which is the run's first. The generators were 30 to 70 ms late, and no rate met the first window. A small table now comes with the first query again.
+  A table of over 1,200 routes still has this cost.
+- **The log's syncs.** In the traced window that writes missed without steal, syncs on all eight nodes took up to 16 ms. The nodes share one virtual disk. Whether the zero-filling of new segments causes this is open.
+- Snapshots were not among the causes, as we had expected them to be. But the only quiet windows came five minutes after the load, so their effect directly after one is not measured.
+
+The slowest lookups of 119 and 435 ms in earlier series were not reproduced at a rate that the cluster held: there the slowest took 10 to 40 ms, or 71 with the route queries.
+
+**Open.** The load of 200M entries took 726 s, against 620 s for the prototype and 254 s for 100M, and used only 8 cores. By the end of the run at 500,000/s the logs had 864 snapshot transfers and 657 lines about leader changes, of which
+that run saw 7 changes. Their cause is not traced.
+
+## Where the CPU goes
+
+Three nodes of one thread at 120,000/s, by call graph, as shares of the loop at 18.8 µs an operation:
+
+| Part | Share |
+| --- | --- |
+| `sendmmsg` of replies, with their delivery on loopback | 37% |
+| `recvmmsg`; keys and decryption; encryption | 7%; 4%; 2% |
+| Lookups: routing, path resolution, the tree, the reply; queueing and sampling | 8%; 3% |
+| Writes: admission, apply on three replicas, the tree's update | 8%, or 24 µs for each write |
+| Peers' datagrams; their TLS connections | 11%; 5% |
+| Sleeps, polls and yields; the log's commits | 9%; 1.5% |
+
+No function of our own has over 1.3%. Half or more of both the nodes' and the generators' time is the kernel's, and the benchmark's own code is about 3% of a generator. Sleeps vanish at saturation. So the sum of both sides, 33 µs at saturation, has no
+large part left to remove in user space; 900,000/s at 80% of 31 cores needs 27.5. The node's fixed cost and the cost of a write were not reduced. Untried: profile-guided optimization with this layout, and appends that are split into datagrams instead of using TLS.
