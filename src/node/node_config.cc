@@ -91,6 +91,7 @@ Status ReadKey(std::string_view key, const toml::node& value, NodeConfig& config
   if (key == "balancer_write_capacity") {
     return ReadInteger(key, value, 100, 10'000'000, config.balancer_write_capacity);
   }
+  if (key == "hot_read_rate") return ReadInteger(key, value, 100, 10'000'000, config.hot_read_rate);
   if (key == "thread_count") return ReadInteger(key, value, 1, 2, config.thread_count);
   if (key == "core_index") return ReadInteger(key, value, 0, 4095, config.core_index.emplace());
   if (key == "batching_interval_us") {

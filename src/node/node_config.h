@@ -54,6 +54,7 @@ struct NodeConfig {
   uint32_t scrub_interval_seconds = 3600;
 
   uint32_t balancer_write_capacity = 0;  // See BalancerOptions::write_capacity.
+  uint32_t hot_read_rate = 0;            // See NodeOptions::hot_read_rate.
 
   // Above 10,000 requests/s the node polls its sockets at this interval. 0 wakes it for each
   // packet.

@@ -50,6 +50,7 @@ TEST(NodeConfigTest, ErrorsNameTheKey) {
       {"nodes_per_host = 0", "\"nodes_per_host\" must be an integer from 1"},
       {"memory_limit_mib = '1G'", "\"memory_limit_mib\" must be an integer"},
       {"balancer_write_capacity = 0", "\"balancer_write_capacity\" must be an integer from 1"},
+      {"hot_read_rate = 0", "\"hot_read_rate\" must be an integer from 100"},
       {"leader_leases = 1", "\"leader_leases\" must be true or false"},
       {"log_level = 'loud'", "\"log_level\" must be one of"},
       {"failure_domain = \"a\\nb\"", "\"failure_domain\" must not hold control"},

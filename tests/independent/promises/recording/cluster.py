@@ -79,11 +79,12 @@ class Cluster:
                 sums[name] += float(value)
         return sums
 
-    def restart_with_setting(self, setting: str) -> None:
-        """Adds the line `setting` to each node's configuration."""
+    def restart_with_setting(self, key: str, value: int | None) -> None:
+        """Sets `key` in each node's configuration, or removes it if `value` is None."""
         self.stop_nodes(self.nodes)
         for path in self.directory.glob("node-*/node.toml"):
-            path.write_text(f"{setting}\n{path.read_text()}")
+            text = re.sub(rf"^{key} = .*\n", "", path.read_text(), flags=re.MULTILINE)
+            path.write_text(text if value is None else f"{key} = {value}\n{text}")
         self.start_nodes(self.nodes)
 
     def list_pids(self) -> list[int]:

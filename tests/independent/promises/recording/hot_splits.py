@@ -65,7 +65,7 @@ def wait_for_split(context: Context, leader: int, initial_count: float) -> int:
 def record_hot_splits(context: Context, network: PrivateNetwork) -> None:
     """The source gets no reply from one node, so a handover is still open when the fault starts."""
     cluster = context.cluster
-    cluster.restart_with_setting(f"balancer_write_capacity = {WRITE_CAPACITY}")
+    cluster.restart_with_setting("balancer_write_capacity", WRITE_CAPACITY)
     directories = [f"{FLAT_ROOT}/hot-{inject_fault.__name__}" for inject_fault in FAULTS]
     for index, (directory, inject_fault) in enumerate(zip(directories, FAULTS)):
         shard = cluster.nodes[index % len(cluster.nodes)]

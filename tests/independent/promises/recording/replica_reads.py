@@ -30,6 +30,7 @@ FLOOD_RATE = 80_000
 FLOOD_DURATION_S = 20
 FLOOD_CLIENT_COUNT = 500
 BUSY_LOOP_COUNT = 3
+HOT_READ_RATE = 10_000  # By their measured capacity, fast replicas serve the flood without relays.
 
 Link = tuple[int, int]
 
@@ -119,7 +120,10 @@ def run_restricted_reader(context: Context, config: Path, directory: str) -> Non
 
 @contextmanager
 def flood_with_reads(context: Context, directory: str) -> Iterator[None]:
-    """Replays unrecorded reads, since Python is too slow to make a shard hot."""
+    """Replays unrecorded reads, since Python is too slow to make a shard hot.
+
+    Yields once a node has relayed one. No node may have relayed a read since its start.
+    """
     trace_path = context.directory / "flood.trace"
     requests = [json.dumps(request)[1:] for index in range(FILE_COUNT) for request in (
         {"op": "lookup", "path": f"{directory}/{index}"}, {"op": "list", "path": directory})]
@@ -130,9 +134,10 @@ def flood_with_reads(context: Context, directory: str) -> Iterator[None]:
     with subprocess.Popen(["ridgeway-bench", "replay", str(trace_path), "--processes", "2",
                            "--config", str(context.cluster.config)],
                           stdout=subprocess.DEVNULL) as process:
-        while process.poll() is None and not context.cluster.read_metrics([1])["hot_shards"]:
-            time.sleep(0.1)
         try:
+            while process.poll() is None and not context.cluster.read_metrics(
+                    context.cluster.nodes)["relayed_reads_total"]:
+                time.sleep(0.1)
             yield
         finally:
             process.terminate()
@@ -146,7 +151,7 @@ def run_busy_loop() -> None:
 
 @contextmanager
 def share_core_among_replicas(context: Context, shard: int) -> Iterator[None]:
-    """On a fast machine, the replicas would otherwise serve the flood without relays."""
+    """Delays the replies to the relays' batches, so that writes complete while one is in flight."""
     pids = dict(zip(context.cluster.nodes, context.cluster.list_pids()))
     cores = [min(os.sched_getaffinity(0))]
     with ExitStack() as stack:
@@ -159,6 +164,8 @@ def share_core_among_replicas(context: Context, shard: int) -> Iterator[None]:
 
 def record_relayed_reads(context: Context, network: PrivateNetwork) -> None:
     directory, shard = "/relay", context.cluster.nodes[2]
+    context.cluster.restart_with_setting("hot_read_rate", HOT_READ_RATE)
+    context.cluster.wait_until_settled()
     create_files(context, directory, shard)
     config = issue_credentials(context, "relay", readable=f"{directory}/0")
     workers = list_workers(directory)
@@ -176,3 +183,5 @@ def record_relayed_reads(context: Context, network: PrivateNetwork) -> None:
                     time.sleep(FAULT_DURATION_S)
             network.remove_rules()
         inject_leader_faults(context, network, shard)
+    context.cluster.restart_with_setting("hot_read_rate", None)
+    context.cluster.wait_until_settled()
