@@ -25,7 +25,7 @@ constexpr uint64_t kMkdirConcurrency = 512;
 constexpr uint64_t kMaxThreadCount = 32;
 constexpr int kMaxAttemptCount = 6;
 constexpr Duration kPollInterval = 500ms;
-constexpr Duration kOtherMachineTimeout = 10min;
+constexpr Duration kProgressCheckInterval = 5min;
 constexpr const char* kCompleteMarker = "complete";
 
 using Markers = absl::flat_hash_set<std::string>;
@@ -79,8 +79,8 @@ class Loader {
         chunk_count_((model.file_count() + kChunkFileCount - 1) / kChunkFileCount) {}
 
   Status Load(uint64_t generator_index, uint64_t generator_count) {
-    const Result<Entry> complete = client_.Lookup(JoinPath(marker_directory_, kCompleteMarker));
-    if (complete.code() != ErrorCode::kNotFound) return complete.status();
+    RIDGEWAY_ASSIGN_OR_RETURN(is_complete, HasMarker(kCompleteMarker));
+    if (is_complete) return Status();
     PrintMessage(fmt::format("Loading {} files in {} directories below {}", model_.file_count(),
                              model_.directories().size(), model_.root_path()));
     const TimePoint start_time = std::chrono::steady_clock::now();
@@ -95,14 +95,18 @@ class Loader {
     for (const uint64_t part : parts) {
       RIDGEWAY_RETURN_IF_ERROR(CreateMarker(client_, GetDirectoryMarker(part)));
     }
-    RIDGEWAY_RETURN_IF_ERROR(WaitForMarkers(kDirectoryPartCount));
+    RIDGEWAY_RETURN_IF_ERROR(WaitForMarkers(kDirectoryPartCount, GetDirectoryMarker));
     // In random order, so that concurrent chunks are in different directories.
     const Permutation order(chunk_count_, model_.seed());
     for (uint64_t index = generator_index; index < chunk_count_; index += generator_count) {
       if (!markers.contains(GetChunkMarker(order.Map(index)))) chunks_.push_back(order.Map(index));
     }
     RIDGEWAY_RETURN_IF_ERROR(CreateChunksInParallel());
-    RIDGEWAY_RETURN_IF_ERROR(WaitForMarkers(kDirectoryPartCount + chunk_count_));
+    const auto get_loader_marker = [&](uint64_t index) {
+      return fmt::format("loader-{}-of-{}", index, generator_count);
+    };
+    RIDGEWAY_RETURN_IF_ERROR(CreateMarker(client_, get_loader_marker(generator_index)));
+    RIDGEWAY_RETURN_IF_ERROR(WaitForMarkers(generator_count, get_loader_marker));
     const double elapsed_s = ToSeconds(std::chrono::steady_clock::now() - start_time);
     PrintMessage(fmt::format("Loaded {} entries in {:.1f} s, {:.0f} entries/s",
                              created_count_.load(), elapsed_s, created_count_ / elapsed_s));
@@ -126,21 +130,38 @@ class Loader {
     });
   }
 
-  Status WaitForMarkers(uint64_t expected_count) {
-    uint64_t count = 0;
-    TimePoint deadline = std::chrono::steady_clock::now() + kOtherMachineTimeout;
-    while (std::chrono::steady_clock::now() < deadline) {
-      RIDGEWAY_ASSIGN_OR_RETURN(markers, ListMarkers());
-      if (markers.size() >= expected_count) return Status();
-      if (std::exchange(count, markers.size()) != markers.size()) {
-        deadline = std::chrono::steady_clock::now() + kOtherMachineTimeout;
+  Result<bool> HasMarker(std::string_view name) {
+    const Result<Entry> marker = client_.Lookup(JoinPath(marker_directory_, name));
+    if (marker.ok() || marker.code() == ErrorCode::kNotFound) return marker.ok();
+    return marker.status();
+  }
+
+  // Polls single names, because a listing grows with the namespace and every machine would repeat
+  // it. Only a timeout lists the markers, to tell slow loaders from dead ones.
+  template <typename GetName>
+  Status WaitForMarkers(uint64_t count, const GetName& get_name) {
+    size_t listed_count = 0;
+    TimePoint deadline = std::chrono::steady_clock::now() + kProgressCheckInterval;
+    for (uint64_t index = 0; index < count;) {
+      RIDGEWAY_ASSIGN_OR_RETURN(exists, HasMarker(get_name(index)));
+      if (exists) {
+        ++index;
+        continue;
       }
-      progress_.Update([&] {
-        return fmt::format("Waiting for the other machines: {} of {} steps", count, expected_count);
-      });
+      RIDGEWAY_ASSIGN_OR_RETURN(is_complete, HasMarker(kCompleteMarker));
+      if (is_complete) break;
+      if (std::chrono::steady_clock::now() >= deadline) {
+        RIDGEWAY_ASSIGN_OR_RETURN(markers, ListMarkers());
+        if (std::exchange(listed_count, markers.size()) == markers.size()) {
+          return Status(ErrorCode::kUnavailable, "the other machines' loaders make no progress");
+        }
+        deadline = std::chrono::steady_clock::now() + kProgressCheckInterval;
+      }
+      progress_.Update(
+          [&] { return fmt::format("Waiting for the other machines: {}", get_name(index)); });
       std::this_thread::sleep_for(kPollInterval);
     }
-    return Status(ErrorCode::kUnavailable, "the other machines' loaders make no progress");
+    return Status();
   }
 
   // One depth at a time, so that every parent exists. Each machine creates the datasets' roots.

@@ -1,0 +1,1 @@
+"""The steps of a benchmark on several machines. See docs/benchmark.md."""
