@@ -10,10 +10,20 @@ from typing import Any
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ridgeway import Entry
+from ridgeway._errors import is_refusal
+from ridgeway._links import LinkFollower
 from ridgeway.object_store import ObjectStore
 
 # Objects that differ within this many bytes from their start are not copies.
 _COMPARED_BYTE_COUNT = 65536
+
+# A mount changes this user attribute with each overwrite, which may keep the size and the time.
+_GENERATION_ATTRIBUTE = "ridgeway.generation"
+
+
+def _identify_bytes(entry: Entry) -> tuple[object, ...]:
+    generation = (entry.user_attributes or {}).get(_GENERATION_ATTRIBUTE)
+    return entry.id, entry.size, entry.mtime_ns, generation
 
 
 class Contents:
@@ -22,12 +32,18 @@ class Contents:
     The entry's layout takes precedence over that of the store.
     """
 
-    def __init__(self, store: ObjectStore, path: str, entry: Entry) -> None:
+    _follower: LinkFollower | None = None  # A pickle of release 0.2.0 has neither.
+    _repaired: Contents | None = None
+
+    def __init__(self, store: ObjectStore, path: str, entry: Entry,
+                 follower: LinkFollower | None = None) -> None:
+        """With a `follower`, a failed read follows a repair of the file's locations."""
         if entry.type == "directory":
             raise IsADirectoryError(errno.EISDIR, "Is a directory", path)
         self.entry = entry
         self._store = store
         self._path = path
+        self._follower = follower
         self._locations = entry.locations
         self._layout = entry.layout
         self._object_sizes = {0: entry.size} if len(self._locations) == 1 else {}
@@ -35,6 +51,27 @@ class Contents:
 
     def read_range(self, start: int | None, end: int | None) -> bytes:
         """`start` and `end` are the bounds of a slice."""
+        contents = self._repaired or self
+        try:
+            return contents._read_objects(start, end)
+        except OSError:
+            entry = self._find_repair()
+            if entry is None or entry.locations == contents._locations:
+                raise
+        self._repaired = contents = Contents(self._store, self._path, entry)
+        return contents._read_objects(start, end)
+
+    def _find_repair(self) -> Entry | None:
+        """Returns the file's current entry if it has the same bytes."""
+        try:
+            entry = self._follower.lookup(self._path) if self._follower else None
+        except OSError as error:
+            if not is_refusal(error):
+                raise
+            return None
+        return entry if entry and _identify_bytes(entry) == _identify_bytes(self.entry) else None
+
+    def _read_objects(self, start: int | None, end: int | None) -> bytes:
         start, end, _ = slice(start, end).indices(self.entry.size)
         if start >= end:
             return b""

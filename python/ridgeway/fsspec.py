@@ -443,7 +443,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             raise OSError(errno.ENOTSUP,
                           "Ridgeway stores locations, not file data; pass an object_store", path)
         path = self._strip_protocol(path)
-        return Contents(self.object_store, path, self._follower.lookup(path))
+        return Contents(self.object_store, path, self._follower.lookup(path), self._follower)
 
     def open(self, path: str, mode: str = "rb", block_size: int | None = None,
              cache_options: dict[str, Any] | None = None, compression: str | None = None,

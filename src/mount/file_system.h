@@ -5,6 +5,7 @@
 #include <functional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "mount/coroutine.h"
 #include "mount/host.h"
@@ -107,12 +108,16 @@ class FileSystem {
   Async<Status> Write(NodeId id, uint64_t offset, std::string data, bool is_append);
   // Publishes the file's changes durably. After a failure they are lost.
   Async<Status> Flush(NodeId id);
+  // As Flush, unless it would replace the former contents with those of a killed writer. Release
+  // then discards these. A worker thread may call `is_caller_killed`.
+  Async<Status> Close(NodeId id, std::function<bool()> is_caller_killed);
   Async<Status> Release(NodeId id, Access access);
 
   Async<Result<struct statvfs>> GetSpace();
 
  private:
   using UpdateBuilder = std::function<Status(UpdateOptions& update)>;
+  using DraftChange = std::function<Status(Draft& draft)>;
 
   static constexpr int kMaxUpdateAttemptCount = 100;
 
@@ -140,17 +145,23 @@ class FileSystem {
   Async<Status> UpdateMetadata(NodePointer node, const UpdateBuilder& build_update);
   Async<Result<Entry>> ReadConflictingEntry(NodePointer node, int attempt);
 
+  // names.cc
+  void DetachRemoved(const std::vector<NodePointer>& versions, bool is_same_entry);
+
   // open_files.cc
   Draft CreateDraft(const Entry& entry) const;
   void ReplaceDraft(OpenFile& file, Draft draft);
   void AddHandle(Node& node, Access access);
   void RemoveHandle(Node& node, Access access);
-  void MarkDirty(Node& node, bool is_append);
-  Async<Status> RetainObjects(NodePointer node);  // Requires the lock.
+  void MarkDiverged(Node& node);
+  Async<Status> RetainObjects(const std::vector<NodePointer>& nodes);  // Requires their locks.
   Async<Status> CheckWritable(NodePointer node);
   Async<Status> ReadDraft(const OpenFile& file, uint64_t offset, size_t byte_count,
                           const std::function<void(std::string_view)>& deliver);
-  Async<Status> Truncate(NodePointer node, uint64_t size);  // Requires the lock and a handle.
+  // These require the node's lock and a handle.
+  Async<Status> ReloadDraft(NodePointer node, bool is_append);
+  Async<Status> ChangeDraft(NodePointer node, bool is_append, const DraftChange& change);
+  Async<Status> Truncate(NodePointer node, uint64_t size);
 
   // publication.cc. Both require the node's lock.
   Async<Status> Publish(NodePointer node);

@@ -18,6 +18,9 @@ class Host {
   // Asks the kernel to drop a name from its cache, and to forget the node once it is unused.
   virtual void InvalidateName(NodeId parent, std::string name) = 0;
 
+  // Makes the kernel discard the node's attributes, and those in the replies to earlier requests.
+  virtual void InvalidateAttributes(NodeId id) = 0;
+
   // Asks the kernel to forget `node` unless it is in use. It may decline.
   virtual void EvictNode(const Node& node) = 0;
 };

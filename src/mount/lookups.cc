@@ -44,7 +44,7 @@ Async<Result<NodeInfo>> FileSystem::Lookup(NodeId parent_id, std::string name) {
       co_return Describe(*nodes_.Register(parent, name, node->entry));
     }
   }
-  // A reply that overlaps this mount's own change of the node may be older or newer than the node.
+  // A reply that overlaps another change of the node may be older or newer than the node.
   // The lookup is then repeated under the node's lock.
   for (NodePointer locked;; locked = node) {
     NodeLock lock(loop_, locked);

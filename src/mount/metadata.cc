@@ -46,7 +46,10 @@ Async<Result<NodeInfo>> FileSystem::ChangeMetadata(NodeId id, MetadataChange cha
     RIDGEWAY_CO_RETURN_IF_ERROR(node->file->error);
     node->file->mtime_ns = *change.mtime_ns;
   }
-  co_return Describe(*node);
+  NodeInfo info = Describe(*node);
+  // The kernel takes this reply even after an invalidation.
+  if (!node->entry.is_directory()) info.attribute_ttl = 0s;
+  co_return info;
 }
 
 UserAttributes FileSystem::GetUserAttributes(NodeId id) const {
@@ -101,7 +104,7 @@ Async<Status> FileSystem::UpdateMetadata(NodePointer node, const UpdateBuilder& 
     }
     if (!entry.ok()) co_return ToStaleIfMissing(entry.status());
     if (!IsSameNode(node->entry, *entry)) co_return MakeStaleError();
-    node->entry = std::move(*entry);
+    nodes_.SetEntry(*node, std::move(*entry));
     if (is_applied) co_return Status();
   }
 }

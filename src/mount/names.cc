@@ -38,9 +38,9 @@ Async<Result<NodeInfo>> FileSystem::Create(NodeId parent_id, std::string name, N
 Async<Status> FileSystem::Remove(NodeId parent_id, std::string name, EntryType type) {
   const NodePointer parent = nodes_.Get(parent_id);
   const NodePointer node = nodes_.FindChild(*parent, name);
-  NodeLock lock(loop_, node);
-  co_await lock;
-  RIDGEWAY_CO_RETURN_IF_ERROR(co_await RetainObjects(node));
+  const std::vector<NodePointer> versions = nodes_.ListVersions(node);
+  const std::list<NodeLock> locks = co_await LockNodes(loop_, versions);
+  RIDGEWAY_CO_RETURN_IF_ERROR(co_await RetainObjects(versions));
   Status status;
   bool is_same_entry = true;
   if (type == EntryType::kDirectory) {
@@ -51,10 +51,7 @@ Async<Status> FileSystem::Remove(NodeId parent_id, std::string name, EntryType t
     is_same_entry = deleted.ok() && node && deleted->id == node->entry.id;
   }
   nodes_.RecordChange(node ? *node : *parent);
-  if (status.ok() && node) {
-    node->is_unlinked = is_same_entry;
-    nodes_.Detach(*node);
-  }
+  if (status.ok()) DetachRemoved(versions, is_same_entry);
   if (!status.ok()) CheckAncestors(node && node->entry.is_directory() ? node : parent, status);
   co_return status;
 }
@@ -70,15 +67,23 @@ Async<Status> FileSystem::Rename(NodeId parent_id, std::string name, NodeId new_
   for (const Node* node = new_parent.get(); node != nullptr; node = node->parent.get()) {
     if (node == source.get()) co_return Status(ErrorCode::kInvalidArgument);
   }
-  const bool is_source_first = source && destination && source->id < destination->id;
-  NodeLock first_lock(loop_, is_source_first ? source : destination);
-  co_await first_lock;
-  NodeLock second_lock(loop_, is_source_first ? destination : source);
-  co_await second_lock;
+  const std::vector<NodePointer> sources = nodes_.ListVersions(source);
+  std::vector<NodePointer> destinations = nodes_.ListVersions(destination);
+  // After another host's rename, one file can have a node under each name.
+  std::erase_if(destinations,
+                [&](const NodePointer& node) { return std::ranges::count(sources, node) > 0; });
+  std::vector<NodePointer> all_nodes = sources;
+  all_nodes.insert(all_nodes.end(), destinations.begin(), destinations.end());
+  const std::list<NodeLock> locks = co_await LockNodes(loop_, all_nodes);
 
-  // Otherwise the rename of an open file would replace the destination with an empty one.
-  if (source && source->file) RIDGEWAY_CO_RETURN_IF_ERROR(co_await Publish(source));
-  RIDGEWAY_CO_RETURN_IF_ERROR(co_await RetainObjects(destination));
+  // Otherwise the rename of an open file would replace the destination with an empty one. The
+  // writer of an older version gets its error from close.
+  for (const NodePointer& version : sources) {
+    if (!version->file) continue;
+    const Status status = co_await Publish(version);
+    if (version == source) RIDGEWAY_CO_RETURN_IF_ERROR(status);
+  }
+  RIDGEWAY_CO_RETURN_IF_ERROR(co_await RetainObjects(destinations));
   const RenameOptions options{.replace = replace};
   const Result<std::optional<Entry>> replaced =
       co_await calls_.Rename(Target(parent, name), Target(new_parent, new_name), source, options);
@@ -89,12 +94,16 @@ Async<Status> FileSystem::Rename(NodeId parent_id, std::string name, NodeId new_
     CheckAncestors(new_parent, replaced.status());
     co_return replaced.status();
   }
-  if (destination) {
-    destination->is_unlinked = *replaced && (*replaced)->id == destination->entry.id;
-    nodes_.Detach(*destination);
-  }
-  if (source) nodes_.Move(source, new_parent, new_name);
+  DetachRemoved(destinations, destination && *replaced && (*replaced)->id == destination->entry.id);
+  for (const NodePointer& version : sources) nodes_.Move(version, new_parent, new_name);
   co_return Status();
+}
+
+void FileSystem::DetachRemoved(const std::vector<NodePointer>& versions, bool is_same_entry) {
+  for (const NodePointer& version : versions) {
+    version->is_unlinked |= is_same_entry;
+    nodes_.Detach(*version);
+  }
 }
 
 }  // namespace ridgeway::mount

@@ -27,6 +27,8 @@ struct OpenFile {
   bool is_dirty = false;
   bool has_only_appends = true;  // All unpublished changes are writes with O_APPEND.
   int64_t mtime_ns = 0;          // Of the unpublished changes.
+  bool drops_contents = false;   // They include the truncation of a non-empty file to 0 bytes.
+  bool is_abandoned = false;     // The last call was the close of a killed process.
 
   // Once an append has been published after another host's change, the kernel's size and pages
   // lack this many bytes of the draft.
@@ -53,8 +55,8 @@ struct Node {
   bool has_diverged = false;
   std::optional<std::list<Node*>::iterator> eviction_position;
 
-  // NodeTable's sequence number of this mount's last change of it or of one of its children. A
-  // reply to an earlier request may be older than that change.
+  // NodeTable's sequence number of the last change of it or of one of its children. A reply to an
+  // earlier request may be older than that change.
   uint64_t change_sequence = 0;
 
   bool is_locked = false;

@@ -1,15 +1,19 @@
 #pragma once
 
+#include <algorithm>
 #include <coroutine>
+#include <list>
 #include <utility>
+#include <vector>
 
+#include "mount/coroutine.h"
 #include "mount/node.h"
 #include "runtime/event_loop.h"
 
 namespace ridgeway::mount {
 
 // Orders the changes of one node, first come first served. Await it to acquire the lock; the
-// destructor releases it. Of two locks, take that of the lower id first.
+// destructor releases it. Take several with LockNodes.
 //
 //   NodeLock lock(loop, node);
 //   co_await lock;
@@ -40,5 +44,16 @@ class NodeLock {
   EventLoop& loop_;
   const NodePointer node_;
 };
+
+// Acquires the locks of distinct `nodes`. The result holds them.
+inline Async<std::list<NodeLock>> LockNodes(EventLoop& loop, std::vector<NodePointer> nodes) {
+  std::ranges::sort(nodes, {}, &Node::id);
+  std::list<NodeLock> locks;
+  for (const NodePointer& node : nodes) {
+    NodeLock& lock = locks.emplace_back(loop, node);
+    co_await lock;
+  }
+  co_return locks;
+}
 
 }  // namespace ridgeway::mount

@@ -37,10 +37,12 @@ NodePointer NodeTable::Register(const NodePointer& parent, std::string_view name
     node->id = ++last_id_;
     node->parent = parent;
     node->name = name;
+    node->entry = std::move(entry);
     nodes_.emplace(node->id, node);
     Attach(node);
+  } else {
+    SetEntry(*node, std::move(entry));
   }
-  node->entry = std::move(entry);
   ++node->kernel_reference_count;
   AddToEvictionOrder(*node);
   return node;
@@ -53,7 +55,32 @@ void NodeTable::Forget(NodeId id, uint64_t reference_count) {
   node.kernel_reference_count -= reference_count;
   if (node.kernel_reference_count > 0) return;
   Detach(node);
+  RemoveOpenNode(node);
   nodes_.erase(id);
+}
+
+// Of concurrent lookups of one inode, the kernel keeps the attributes of the first reply, although
+// a later request may need newer ones.
+void NodeTable::SetEntry(Node& node, Entry entry) {
+  if (!entry.is_directory() && entry != node.entry) {
+    node.change_sequence = ++sequence_;
+    host_.InvalidateAttributes(node.id);
+  }
+  node.entry = std::move(entry);
+}
+
+void NodeTable::AddOpenNode(const Node& node) { open_nodes_.emplace(node.entry.id, node.id); }
+
+void NodeTable::RemoveOpenNode(const Node& node) { open_nodes_.erase({node.entry.id, node.id}); }
+
+std::vector<NodePointer> NodeTable::ListVersions(const NodePointer& node) const {
+  if (!node) return {};
+  std::vector<NodePointer> versions = {node};
+  for (auto open = open_nodes_.lower_bound({node->entry.id, 0});
+       open != open_nodes_.end() && open->first == node->entry.id; ++open) {
+    if (open->second != node->id) versions.push_back(Get(open->second));
+  }
+  return versions;
 }
 
 void NodeTable::Detach(Node& node) {

@@ -4,7 +4,9 @@
 #include <absl/functional/function_ref.h>
 
 #include <list>
+#include <set>
 #include <string_view>
+#include <vector>
 
 #include "mount/host.h"
 #include "mount/node.h"
@@ -25,6 +27,13 @@ class NodeTable {
   // Updates or replaces the child's node, and counts a reference of the kernel.
   NodePointer Register(const NodePointer& parent, std::string_view name, Entry entry);
   void Forget(NodeId id, uint64_t reference_count);
+  void SetEntry(Node& node, Entry entry);
+
+  // Each set or reset of Node::file needs one of these.
+  void AddOpenNode(const Node& node);
+  void RemoveOpenNode(const Node& node);
+  // Returns `node`, unless it is null, and the open nodes of other versions of its file.
+  std::vector<NodePointer> ListVersions(const NodePointer& node) const;
 
   // The node keeps its path, but the next Register of that path creates another.
   void Detach(Node& node);
@@ -44,6 +53,7 @@ class NodeTable {
   absl::flat_hash_map<NodeId, NodePointer> nodes_;
   // The keys refer to Node::name.
   absl::flat_hash_map<std::pair<NodeId, std::string_view>, NodePointer> children_;
+  std::set<std::pair<uint64_t, NodeId>> open_nodes_;  // By Entry::id.
   std::list<Node*> eviction_order_;
   NodeId last_id_ = kRootNodeId;
   uint64_t sequence_ = 0;

@@ -44,40 +44,22 @@ Async<Status> FileSystem::Read(NodeId id, uint64_t offset, size_t byte_count,
   NodeLock lock(loop_, node);
   co_await lock;
   if (node->has_diverged) co_return MakeStaleError();
-  bool is_current = true;
-  if (!file.is_dirty && !node->is_unlinked) {
-    Result<Entry> entry = co_await calls_.Lookup(Target(node));
-    if (entry.ok() && IsRepairOf(node->entry, *entry)) {
-      node->entry = std::move(*entry);
-      ReplaceDraft(file, CreateDraft(node->entry));
-    } else {
-      is_current = entry.code() == ErrorCode::kUnavailable;
-    }
-  }
+  const Status reload_status = co_await ReloadDraft(node, /*is_append=*/false);
   status = co_await ReadDraft(file, offset, byte_count, deliver);
   if (status.ok()) co_return status;
   spdlog::warn("cannot read {}: {}", QuoteText(calls_.GetPath(Target(node))), status.message());
-  co_return is_current ? status : MakeStaleError();
+  co_return reload_status.ok() ? status : reload_status;
 }
 
 Async<Status> FileSystem::Write(NodeId id, uint64_t offset, std::string data, bool is_append) {
   const NodePointer node = nodes_.Get(id);
   NodeLock lock(loop_, node);
   co_await lock;
-  OpenFile& file = *node->file;
-  RIDGEWAY_CO_RETURN_IF_ERROR(file.error);
-  is_append = is_append && offset == file.GetVisibleSize();
-  if (node->has_diverged && !is_append) co_return MakeStaleError();
-  Draft draft = file.draft;
-  const Status status =
-      co_await RunOnWorker([&] { return draft.Write(is_append ? draft.size() : offset, data); });
-  ReplaceDraft(file, std::move(draft));
-  if (status.ok()) {
-    MarkDirty(*node, is_append);
-  } else {
-    spdlog::warn("cannot write {}: {}", QuoteText(calls_.GetPath(Target(node))), status.message());
-  }
-  co_return status;
+  is_append = is_append && offset == node->file->GetVisibleSize();
+  const DraftChange write = [&](Draft& draft) {
+    return draft.Write(is_append ? draft.size() : offset, data);
+  };
+  co_return co_await ChangeDraft(node, is_append, write);
 }
 
 Async<Status> FileSystem::Flush(NodeId id) {
@@ -87,13 +69,32 @@ Async<Status> FileSystem::Flush(NodeId id) {
   co_return co_await Publish(node);
 }
 
+Async<Status> FileSystem::Close(NodeId id, std::function<bool()> is_caller_killed) {
+  const NodePointer node = nodes_.Get(id);
+  NodeLock lock(loop_, node);
+  co_await lock;
+  OpenFile& file = *node->file;
+  if (file.drops_contents) {
+    file.is_abandoned = co_await RunOnWorker([&] { return is_caller_killed(); });
+  }
+  if (file.is_abandoned) co_return Status();
+  co_return co_await Publish(node);
+}
+
 Async<Status> FileSystem::Release(NodeId id, Access access) {
   const NodePointer node = nodes_.Get(id);
   NodeLock lock(loop_, node);
   co_await lock;
   Status status;
-  // A shared mapping can write after the last close.
-  if (access != Access::kRead && node->file->writer_count == 1) status = co_await Publish(node);
+  if (access != Access::kRead && node->file->writer_count == 1) {
+    if (node->file->is_abandoned && !node->is_unlinked) {
+      spdlog::warn("{} keeps its former contents, because its writer was killed",
+                   QuoteText(calls_.GetPath(Target(node))));
+      node->file->error = MakeStaleError();
+      MarkDiverged(*node);
+    }
+    status = co_await Publish(node);  // A shared mapping can write after the last close.
+  }
   RemoveHandle(*node, access);
   co_return status;
 }
@@ -112,7 +113,10 @@ void FileSystem::ReplaceDraft(OpenFile& file, Draft draft) {
 }
 
 void FileSystem::AddHandle(Node& node, Access access) {
-  if (!node.file) node.file = std::make_unique<OpenFile>(CreateDraft(node.entry));
+  if (!node.file) {
+    node.file = std::make_unique<OpenFile>(CreateDraft(node.entry));
+    nodes_.AddOpenNode(node);
+  }
   ++node.file->handle_count;
   if (access == Access::kRead) return;
   ++node.file->writer_count;
@@ -121,23 +125,26 @@ void FileSystem::AddHandle(Node& node, Access access) {
 
 void FileSystem::RemoveHandle(Node& node, Access access) {
   if (access != Access::kRead) --node.file->writer_count;
-  if (--node.file->handle_count == 0) host_.RunOnWorker([file = std::move(node.file)] {}, nullptr);
+  if (--node.file->handle_count > 0) return;
+  nodes_.RemoveOpenNode(node);
+  host_.RunOnWorker([file = std::move(node.file)] {}, nullptr);
 }
 
-void FileSystem::MarkDirty(Node& node, bool is_append) {
-  OpenFile& file = *node.file;
-  file.has_only_appends = is_append && (file.has_only_appends || !file.is_dirty);
-  file.is_dirty = true;
-  file.mtime_ns = loop_.GetWallTimeNs();
+void FileSystem::MarkDiverged(Node& node) {
+  node.has_diverged = true;
+  nodes_.Detach(node);
 }
 
-// Keeps an open file readable if the collector frees its objects soon after its removal.
-Async<Status> FileSystem::RetainObjects(NodePointer node) {
-  if (!node || !node->file || !node->file->draft.UsesBase()) co_return Status();
-  co_return co_await RunOnWorker([&] {
-    node->file->draft.base().OpenObjects();
-    return Status();
-  });
+// Keeps open files readable if the collector frees their objects soon after their removal.
+Async<Status> FileSystem::RetainObjects(const std::vector<NodePointer>& nodes) {
+  for (const NodePointer& node : nodes) {
+    if (!node->file || !node->file->draft.UsesBase()) continue;
+    RIDGEWAY_CO_RETURN_IF_ERROR(co_await RunOnWorker([&] {
+      node->file->draft.base().OpenObjects();
+      return Status();
+    }));
+  }
+  co_return Status();
 }
 
 // Finds a seal or a missing grant now, since many programs ignore the result of close.
@@ -169,15 +176,51 @@ Async<Status> FileSystem::ReadDraft(const OpenFile& file, uint64_t offset, size_
   });
 }
 
-Async<Status> FileSystem::Truncate(NodePointer node, uint64_t size) {
+// After an error of the store, follows a repair of the locations, or for an append any change of
+// the contents. Fails if the file has changed in another way.
+Async<Status> FileSystem::ReloadDraft(NodePointer node, bool is_append) {
+  OpenFile& file = *node->file;
+  if (file.is_dirty || node->is_unlinked) co_return Status();
+  Result<Entry> entry = co_await calls_.Lookup(Target(node));
+  if (entry.code() == ErrorCode::kUnavailable) co_return Status();
+  if (!entry.ok() || entry->id != node->entry.id) co_return MakeStaleError();
+  if (!IsRepairOf(node->entry, *entry) && !IsSameNode(node->entry, *entry)) {
+    if (!is_append) co_return MakeStaleError();
+    file.foreign_bytes += entry->size - node->entry.size;
+    MarkDiverged(*node);
+  }
+  nodes_.SetEntry(*node, std::move(*entry));
+  ReplaceDraft(file, CreateDraft(node->entry));
+  co_return Status();
+}
+
+Async<Status> FileSystem::ChangeDraft(NodePointer node, bool is_append, const DraftChange& change) {
   OpenFile& file = *node->file;
   RIDGEWAY_CO_RETURN_IF_ERROR(file.error);
-  if (node->has_diverged) co_return MakeStaleError();
-  Draft draft = file.draft;
-  const Status status = co_await RunOnWorker([&] { return draft.Truncate(size); });
-  ReplaceDraft(file, std::move(draft));
-  if (status.ok()) MarkDirty(*node, /*is_append=*/false);
-  co_return status;
+  if (node->has_diverged && !is_append) co_return MakeStaleError();
+  for (bool is_reloaded = false;; is_reloaded = true) {
+    Draft draft = file.draft;
+    const Status status = co_await RunOnWorker([&] { return change(draft); });
+    ReplaceDraft(file, std::move(draft));
+    if (status.ok()) break;
+    if (is_reloaded || file.is_dirty || status.code() != ErrorCode::kIoError) {
+      spdlog::warn("cannot write {}: {}", QuoteText(calls_.GetPath(Target(node))),
+                   status.message());
+      co_return status;
+    }
+    RIDGEWAY_CO_RETURN_IF_ERROR(co_await ReloadDraft(node, is_append));
+  }
+  file.has_only_appends = is_append && (file.has_only_appends || !file.is_dirty);
+  file.drops_contents |= file.draft.size() == 0 && node->entry.size > 0;
+  file.is_abandoned = false;
+  file.is_dirty = true;
+  file.mtime_ns = loop_.GetWallTimeNs();
+  co_return Status();
+}
+
+Async<Status> FileSystem::Truncate(NodePointer node, uint64_t size) {
+  const DraftChange truncate = [&](Draft& draft) { return draft.Truncate(size); };
+  co_return co_await ChangeDraft(node, /*is_append=*/false, truncate);
 }
 
 }  // namespace ridgeway::mount

@@ -39,8 +39,7 @@ Async<Status> FileSystem::Publish(NodePointer node) {
   if (status.ok()) co_return status;
   spdlog::error("cannot store {}: {}", QuoteText(calls_.GetPath(Target(node))), status.ToString());
   file.error = ToStaleIfMissing(status);
-  node->has_diverged = true;
-  nodes_.Detach(*node);
+  MarkDiverged(*node);
   if (unpublished) {
     (void)co_await RunOnWorker([&] { return store_->DeleteObject(*unpublished); });
   }
@@ -63,11 +62,10 @@ Async<Status> FileSystem::PublishDraft(NodePointer node, std::optional<Location>
     if (entry.ok()) {
       if (is_rebased) {
         file.foreign_bytes += base.size - append_offset;
-        node->has_diverged = true;
-        nodes_.Detach(*node);
+        MarkDiverged(*node);
       }
-      node->entry = std::move(*entry);
-      file.is_dirty = false;
+      nodes_.SetEntry(*node, std::move(*entry));
+      file.is_dirty = file.drops_contents = file.is_abandoned = false;
       ReplaceDraft(file, CreateDraft(node->entry));
       co_return Status();
     }

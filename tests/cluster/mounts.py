@@ -16,6 +16,7 @@ import pytest
 
 import ridgeway
 from local_cluster import get_program_path, wait_until
+from ridgeway.object_store import FsspecObjectStore
 
 MOUNT_TIMEOUT_S = 400
 
@@ -143,3 +144,19 @@ def expect_errno(*error_numbers):
 def list_objects(tmp_path):
     """Includes the staged objects."""
     return [path for path in (tmp_path / "objects").rglob("*") if path.is_file()]
+
+
+def store_objects(tmp_path, *contents):
+    store = FsspecObjectStore(tmp_path / "objects")
+    locations = []
+    for data in contents:
+        location, writer = store.create_object()
+        writer.write(data)
+        writer.close()
+        locations.append(location)
+    return locations
+
+
+def delete_objects(tmp_path, locations):
+    for location in locations:
+        FsspecObjectStore(tmp_path / "objects").delete_object(location)

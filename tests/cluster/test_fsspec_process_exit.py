@@ -119,12 +119,6 @@ multiprocessing.get_context("fork").Process(target=write_file).start()
 """)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="flush does not store a file")
-def test_terminated_worker_keeps_its_flushed_bytes(file_system, path):
+def test_terminated_worker_leaves_the_former_contents(file_system, path):
     terminate_worker_after_flush(file_system, path)
-    assert file_system.cat(path) == b"new\n"
-
-
-def test_terminated_worker_leaves_the_former_or_the_flushed_contents(file_system, path):
-    terminate_worker_after_flush(file_system, path)
-    assert file_system.cat(path) in (b"old", b"new\n")
+    assert file_system.cat(path) == b"old"

@@ -46,6 +46,22 @@ def test_reader_keeps_its_version_in_a_pickle_and_in_info(file_system, directory
         assert reader.info()["size"] == 9
 
 
+@pytest.mark.parametrize("change, is_repair", [
+    ({}, True), ({"mtime_ns": 7}, False),
+    ({"user_attributes": {"ridgeway.generation": b"1"}}, False)])
+def test_reader_follows_a_repair_and_no_overwrite(file_system, directory, tmp_path, change,
+                                                  is_repair):
+    (tmp_path / "2").write_bytes(b"data")
+    file_system.client.create(f"{directory}/file", 4, [(0, 1)])
+    reader = pickle.loads(pickle.dumps(file_system.open(f"{directory}/file")))
+    file_system.client.update(f"{directory}/file", locations=[(0, 2)], **change)
+    if is_repair:
+        assert reader.read() == b"data"
+    else:
+        with pytest.raises(OSError, match="lacks one of the file's objects"):
+            reader.read()
+
+
 def test_missing_object_is_not_a_missing_path(file_system, directory):
     file_system.makedirs(f"{directory}/source")
     file_system.client.create(f"{directory}/source/file", 1, [(0, 0)])

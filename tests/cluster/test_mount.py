@@ -19,28 +19,11 @@ import pytest
 import ridgeway.fsspec
 from documentation import Page
 from local_cluster import BUILD_DIRECTORY, REPOSITORY_ROOT, get_program_path, wait_until
-from mounts import (client, create_mount, expect_errno, is_mounted, list_objects, mount,
-                    other_mount, require_fuse)
+from mounts import (client, create_mount, delete_objects, expect_errno, is_mounted, list_objects,
+                    mount, other_mount, require_fuse, store_objects)
 from node_pause import pause_nodes
-from ridgeway.object_store import FsspecObjectStore
 
 __all__ = ["client", "create_mount", "mount", "other_mount"]  # Fixtures.
-
-
-def store_objects(tmp_path, *contents):
-    store = FsspecObjectStore(tmp_path / "objects")
-    locations = []
-    for data in contents:
-        location, writer = store.create_object()
-        writer.write(data)
-        writer.close()
-        locations.append(location)
-    return locations
-
-
-def delete_objects(tmp_path, locations):
-    for location in locations:
-        FsspecObjectStore(tmp_path / "objects").delete_object(location)
 
 
 @pytest.mark.parametrize("template", ["objects", "{server:02}/x{group:x}/{object:016x}.bin"])

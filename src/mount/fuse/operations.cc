@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "mount/fuse/caller_state.h"
+
 namespace ridgeway::mount {
 namespace {
 
@@ -315,7 +317,9 @@ void Sync(fuse_req_t request, fuse_ino_t id, int, fuse_file_info*) {
 void Flush(fuse_req_t request, fuse_ino_t id, fuse_file_info* file) {
   // Kernels before 5.16 ignore `noflush`.
   if (static_cast<Access>(file->fh) == Access::kRead) return (void)fuse_reply_err(request, 0);
-  Sync(request, id, 0, file);
+  const auto is_killed = [thread_id = fuse_req_ctx(request)->pid] { return IsKilled(thread_id); };
+  Run(GetContext(request), GetFileSystem(request).Close(id, is_killed),
+      [request](const Status& status) { fuse_reply_err(request, ToErrorNumber(status)); });
 }
 
 void Release(fuse_req_t request, fuse_ino_t id, fuse_file_info* file) {

@@ -1,5 +1,6 @@
 #include "mount/fuse/reply_writer.h"
 
+#include <linux/fuse.h>
 #include <unistd.h>
 
 namespace ridgeway::mount {
@@ -17,7 +18,8 @@ void WriteReplies(int descriptor, const std::vector<std::string>& replies) {
 }  // namespace
 
 ssize_t ReplyWriter::Write(int descriptor, std::span<const iovec> parts) {
-  if (std::this_thread::get_id() == loop_thread_) {
+  const bool is_reply = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique != 0;
+  if (is_reply && std::this_thread::get_id() == loop_thread_) {
     flush_.Schedule();
     if (++reply_count_ > kInlineReplyCount) {
       descriptor_ = descriptor;

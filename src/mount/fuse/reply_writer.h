@@ -21,7 +21,7 @@ class ReplyWriter {
   ~ReplyWriter() { Flush(); }
 
   // As writev, for any thread. A queued reply counts as written: it can only fail once the
-  // connection has ended.
+  // connection has ended. A notification is never queued, so it precedes all later replies.
   ssize_t Write(int descriptor, std::span<const iovec> parts);
 
  private:

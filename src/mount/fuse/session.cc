@@ -75,6 +75,11 @@ class Session final : public Host, private LinuxEventLoop::Watcher {
     if (notifier_) notifier_->InvalidateName(parent, std::move(name));
   }
 
+  void InvalidateAttributes(NodeId id) override {
+    // Without a range of pages, it waits for no lock. It fails if the kernel has no such inode.
+    if (session_ != nullptr) fuse_lowlevel_notify_inval_inode(session_, id, -1, 0);
+  }
+
   void EvictNode(const Node& node) override {
     if (notifier_) notifier_->EvictNode(node, context_.protocol_minor_version);
   }

@@ -46,6 +46,7 @@ class SimulatedMount final : public Host {
                     });
   }
   void InvalidateName(NodeId, std::string) override {}
+  void InvalidateAttributes(NodeId) override {}
   void EvictNode(const Node& node) override { evicted.push_back(node.name); }
 
   // Starts `operation` after a random delay of up to `max_delay`.

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <sys/types.h>
+
+namespace ridgeway::mount {
+
+// True if the thread `thread_id` is exiting because of a signal. False if that is unknown, as for a
+// thread of another PID namespace.
+bool IsKilled(pid_t thread_id);
+
+}  // namespace ridgeway::mount

@@ -1,0 +1,124 @@
+"""A mount beside other clients, other processes of its host, and their signals."""
+
+import os
+import signal
+import stat
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import pytest
+
+from local_cluster import wait_until
+from mounts import (client, create_mount, delete_objects, list_objects, mount, other_mount,
+                    store_objects)
+
+__all__ = ["client", "create_mount", "mount", "other_mount"]  # Fixtures.
+
+
+def test_stat_is_linearizable_beside_other_calls_of_stat(mount, client, directory):
+    client.create(f"{directory}/file")
+    is_done = threading.Event()
+
+    def repeat_stat():
+        while not is_done.is_set():
+            os.stat(mount / "file")
+
+    with ThreadPoolExecutor(8) as pool, ExitStack() as stack:
+        stack.callback(is_done.set)
+        tasks = [pool.submit(repeat_stat) for _ in range(8)]
+        for value in range(400):
+            client.update(f"{directory}/file", mtime_ns=value, mode=value)
+            result = os.stat(mount / "file")
+            assert (result.st_mtime_ns, stat.S_IMODE(result.st_mode)) == (value, value)
+    assert [task.result() for task in tasks] == [None] * 8
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+def test_appender_follows_its_hosts_rename_after_another_hosts_append(mount, other_mount,
+                                                                      is_published):
+    with open(mount / "log", "ab", 0) as file:
+        file.write(b"a")
+        with open(other_mount / "log", "ab") as other_file:
+            other_file.write(b"b")
+        if is_published:
+            os.fsync(file.fileno())
+        os.rename(mount / "log", mount / "log.1")
+        assert (other_mount / "log.1").read_bytes() == b"ba"
+        file.write(b"c")
+    assert (other_mount / "log.1").read_bytes() == b"bac"
+
+
+def test_appender_outlives_its_hosts_unlink_after_another_hosts_append(mount, other_mount):
+    with open(mount / "log", "ab", 0) as file:
+        file.write(b"a")
+        with open(other_mount / "log", "ab") as other_file:
+            other_file.write(b"b")
+        os.unlink(mount / "log")
+        assert os.fstat(file.fileno()).st_nlink == 0
+    assert os.listdir(other_mount) == []
+
+
+@pytest.mark.parametrize("change, expected", [
+    (lambda file: file.write(b"D"), b"Data"), (lambda file: file.truncate(2), b"da")])
+@pytest.mark.parametrize("is_repaired_first", [True, False])
+def test_writer_follows_a_repair(mount, other_mount, client, directory, tmp_path, change, expected,
+                                 is_repaired_first):
+    lost, repaired = store_objects(tmp_path, b"data", b"data")
+    client.create(f"{directory}/file", size=4, locations=[lost])
+    with open(mount / "file", "r+b", 0) as file:
+        if not is_repaired_first:
+            change(file)
+        client.update(f"{directory}/file", locations=[repaired])
+        delete_objects(tmp_path, [lost])
+        if is_repaired_first:
+            change(file)
+    assert (other_mount / "file").read_bytes() == expected
+
+
+def test_appender_outlives_the_objects_that_another_host_has_replaced(mount, other_mount, client,
+                                                                      directory, tmp_path):
+    (mount / "log").write_bytes(b"old")
+    with open(mount / "log", "ab", 0) as file:
+        former_locations = client.lookup(f"{directory}/log").locations
+        (other_mount / "log").write_bytes(b"other")
+        delete_objects(tmp_path, former_locations)
+        file.write(b"1")
+        file.write(b"2")
+    assert (other_mount / "log").read_bytes() == b"other12"
+
+
+def run_writer(path, mode, statement):
+    """Returns the exit status of a process that writes b"new", and then runs `statement`."""
+    return subprocess.run([sys.executable, "-c", f"""
+import os, signal, threading, time
+file = open({str(path)!r}, {mode!r}, 0)
+file.write(b"new")
+threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+{statement}"""], timeout=120).returncode
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_killed_overwrite_leaves_the_former_contents(mount, other_mount, tmp_path, signal_number):
+    (mount / "file").write_bytes(b"former")
+    assert run_writer(mount / "file", "wb", f"os.kill(os.getpid(), {signal_number:d})") < 0
+    assert [(each / "file").read_bytes() for each in (mount, other_mount)] == [b"former"] * 2
+    wait_until(lambda: len(list_objects(tmp_path)) == 1, "the removal of the staged object")
+
+
+@pytest.mark.parametrize("former, mode, statement, expected", [
+    (b"", "wb", "os.kill(os.getpid(), 9)", b"new"),
+    (b"former", "ab", "os.kill(os.getpid(), 9)", b"formernew"),
+    (b"former", "r+b", "os.kill(os.getpid(), 9)", b"newmer"),
+    (b"former", "wb", "os.fsync(file.fileno()); file.write(b'er'); os.kill(os.getpid(), 9)",
+     b"newer"),
+    (b"former", "wb", "os._exit(1)", b"new"),
+    (b"former", "wb", "os.execv('/bin/true', ['true'])", b"new"),
+    (b"former", "wb", "os.fork() or os.kill(os.getpid(), 9); os.wait(); file.write(b'er')",
+     b"newer")])
+def test_other_writes_outlive_their_process(mount, other_mount, former, mode, statement, expected):
+    (mount / "file").write_bytes(former)
+    run_writer(mount / "file", mode, statement)
+    assert (other_mount / "file").read_bytes() == expected
