@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/coverage.h"
 #include "raft/hosting/file_repairer.h"
 #include "storage/atomic_file.h"
@@ -14,13 +15,15 @@ namespace ridgeway {
 namespace {
 
 constexpr Duration kRepairInterval = 100ms;
-constexpr Duration kMismatchRetryDelay = 60s;
+constexpr Duration kMinMismatchRetryDelay = 2s;
+constexpr Duration kMaxMismatchRetryDelay = 60s;
 constexpr Duration kRecentRepairPeriod = 24h;
 constexpr size_t kMaxRequestCount = 1024;
 constexpr int kMaxListedFileCount = 8;
 
 // The systemd unit and `cluster stop` send SIGKILL after 30 s.
 constexpr Duration kStopTimeout = 25s;
+constexpr Duration kStopPollInterval = 10ms;
 constexpr uint64_t kStopRequestId = UINT64_MAX;
 
 // Coprime, so that the nodes of a host, whose ids are close, read at different times.
@@ -65,12 +68,9 @@ pb::ScrubReply Scrubber::HandleRequest(const pb::ScrubRequest& request) {
   return reply;
 }
 
-// A pass that has found one damaged file may not have reached the others yet.
+// A file may have been damaged since the last pass has read it.
 void Scrubber::WaitForRepairs(Task done) {
-  if (registry_.GetDamagedNames().empty() && !registry_.HasRepairWithin(GetPassAge())) {
-    return done();
-  }
-  spdlog::warn("event=stop_awaits_repair timeout_s={}", kStopTimeout / 1s);
+  spdlog::info("event=stop_checks_files timeout_s={}", kStopTimeout / 1s);
   PollFinalPass(runtime_.loop.Now() + kStopTimeout, std::move(done));
 }
 
@@ -84,7 +84,7 @@ void Scrubber::PollFinalPass(TimePoint deadline, Task done) {
                   fmt::join(reply.damage().damaged_files(), ", "), reply.is_complete());
     return done();
   }
-  stop_timer_.Start(kRepairInterval, [this, deadline, done = std::move(done)]() mutable {
+  stop_timer_.Start(kStopPollInterval, [this, deadline, done = std::move(done)]() mutable {
     PollFinalPass(deadline, std::move(done));
   });
 }
@@ -127,7 +127,22 @@ void Scrubber::SchedulePeriodicPass(Duration delay) {
   pass_timer_.Start(delay, [this] {
     SchedulePeriodicPass(interval_);
     if (!pass_) StartPass();
+    std::vector<GroupId> groups;
+    for (const raft::GroupStatus& status : host_.GetGroupStatuses()) groups.push_back(status.group);
+    const Duration step_interval = interval_ / static_cast<int64_t>(groups.size() + 1);
+    ScheduleComparisons(std::move(groups), step_interval);
   });
+}
+
+// A digest walks all entries of a replica, so the comparisons are spread over the whole interval.
+void Scrubber::ScheduleComparisons(std::vector<GroupId> groups, Duration step_interval) {
+  if (groups.empty()) return;
+  auto compare_next_group = [this, groups = std::move(groups), step_interval]() mutable {
+    comparer_.StartPeriodicComparison(groups.back(), interval_);
+    groups.pop_back();
+    ScheduleComparisons(std::move(groups), step_interval);
+  };
+  comparison_timer_.Start(step_interval, std::move(compare_next_group));
 }
 
 void Scrubber::StartPass() {
@@ -154,18 +169,22 @@ void Scrubber::ScheduleRepair(Duration delay) {
 // A mismatch lasts until a comparison refutes it, or the replica leaves the node.
 void Scrubber::AdvanceRepair() {
   const std::vector<GroupId> mismatched_groups = host_.GetFileRepairer().ListMismatchedGroups();
-  std::erase_if(next_comparison_times_, [&](const auto& item) {
+  std::erase_if(mismatches_, [&](const auto& item) {
     return !std::ranges::binary_search(mismatched_groups, item.first);
   });
   std::vector<GroupId> groups = host_.GetFileRepairer().AdvanceRepair();
   for (const GroupId group : mismatched_groups) {
     std::erase(groups, group);
-    if (next_comparison_times_[group] <= runtime_.loop.Now()) groups.push_back(group);
+    if (GetMismatch(group).next_comparison_time <= runtime_.loop.Now()) groups.push_back(group);
   }
   for (const GroupId group : groups) comparer_.StartComparison(group);
   if (!registry_.GetDamagedNames().empty() || !mismatched_groups.empty()) {
     ScheduleRepair(kRepairInterval);
   }
+}
+
+Scrubber::Mismatch& Scrubber::GetMismatch(GroupId group) {
+  return mismatches_.try_emplace(group, Mismatch{runtime_.loop.Now()}).first->second;
 }
 
 // Without an answer from a peer, the memory may be the last copy, so it is written.
@@ -175,11 +194,15 @@ void Scrubber::OnStateCompared(GroupId group, StateComparer::Outcome outcome) {
     RIDGEWAY_COVER("node.state_mismatch");
     spdlog::error("event=state_mismatch group={} action=[serving nothing from this state]", group);
     repairer.SetStateMismatched(group, true);
-    next_comparison_times_[group] = runtime_.loop.Now() + kMismatchRetryDelay;
+    Mismatch& mismatch = GetMismatch(group);
+    mismatch.next_comparison_time =
+        runtime_.loop.Now() + GetBackoffDelay(runtime_.loop.Now() - mismatch.start_time,
+                                              kMinMismatchRetryDelay, kMaxMismatchRetryDelay,
+                                              runtime_.loop.GenerateRandom(), /*divisor=*/1);
     return ScheduleRepair(kRepairInterval);
   }
   const bool is_confirmed = outcome == StateComparer::Outcome::kEqual;
-  if (!is_confirmed && next_comparison_times_.contains(group)) return;
+  if (!is_confirmed && mismatches_.contains(group)) return;
   spdlog::info("event=state_compared group={} confirmed_by_peer={}", group, is_confirmed);
   if (is_confirmed) repairer.SetStateMismatched(group, false);
   if (!registry_.GetDamagedNames().empty()) repairer.ApproveSnapshot(group);

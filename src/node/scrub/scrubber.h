@@ -11,7 +11,8 @@
 namespace ridgeway {
 
 // Reads all files of a running node back, periodically and on request, and drives the repair of
-// the damaged ones. A start reads all files too, so no progress needs to survive a restart.
+// the damaged ones. A start reads all files too, so no progress needs to survive a restart. Each
+// periodic pass also compares the state of each replica with those of its peers.
 class Scrubber {
  public:
   // A pass starts once in each `interval`.
@@ -22,8 +23,8 @@ class Scrubber {
 
   pb::ScrubReply HandleRequest(const pb::ScrubRequest& request);
 
-  // For a stopping node, whose memory may be the last copy. Runs `done` at once unless there is
-  // recent damage; otherwise after a new pass and all repairs, or after a timeout.
+  // For a stopping node, whose memory may be the last copy. Runs `done` after a new pass and all
+  // repairs, or after a timeout.
   void WaitForRepairs(Task done);
 
   pb::DiskDamage DescribeDamage() const;
@@ -39,13 +40,20 @@ class Scrubber {
     uint64_t initial_repair_count = 0;
   };
 
+  struct Mismatch {
+    TimePoint start_time;
+    TimePoint next_comparison_time;
+  };
+
   std::vector<FileCheck> CreateFileChecks();
   void SchedulePeriodicPass(Duration delay);
+  void ScheduleComparisons(std::vector<GroupId> groups, Duration step_interval);
   void StartPass();
   bool IsPassRequested() const;
 
   void ScheduleRepair(Duration delay);
   void AdvanceRepair();
+  Mismatch& GetMismatch(GroupId group);
   void OnStateCompared(GroupId group, StateComparer::Outcome outcome);
   void PollFinalPass(TimePoint deadline, Task done);
 
@@ -62,8 +70,9 @@ class Scrubber {
   TimePoint verified_time_ = runtime_.loop.Now();
   std::deque<Request> requests_;  // The latest ones, oldest first.
   Timer pass_timer_{runtime_.loop};
+  Timer comparison_timer_{runtime_.loop};
 
-  std::map<GroupId, TimePoint> next_comparison_times_;  // Of mismatched groups.
+  std::map<GroupId, Mismatch> mismatches_;
   Timer repair_timer_{runtime_.loop};
   Timer stop_timer_{runtime_.loop};
 };

@@ -1,12 +1,15 @@
 #include "raft/hosting/file_repairer.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "base/coverage.h"
 #include "raft/snapshot/snapshot_verifier.h"
 
 namespace ridgeway::raft {
 
 std::vector<FileCheck> FileRepairer::CreateFileChecks() {
-  std::vector<FileCheck> checks = host_.log->CreateFileChecks();
+  std::vector<FileCheck> checks;
   for (const auto& [id, replica] : directory_.GetReplicas()) {
     const ReplicaSnapshots& snapshots = replica.GetSnapshots();
     if (!snapshots.HasIntactFile()) continue;
@@ -23,6 +26,8 @@ std::vector<FileCheck> FileRepairer::CreateFileChecks() {
                       std::bind_front(&SnapshotVerifier::VerifyNextBlocks, std::move(verifier)),
                       report_failure});
   }
+  // A pass starts at the end. If a stop interrupts it, a peer can replace a snapshot, but no vote.
+  std::ranges::move(host_.log->CreateFileChecks(), std::back_inserter(checks));
   return checks;
 }
 

@@ -24,6 +24,7 @@ constexpr uint64_t kMaxPackingRatio = 16;
 constexpr uint64_t kMaxPinnedSegmentCount = 8;
 constexpr uint64_t kEarlyRotationsPerReserve = 64;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kMinIdentityCheckInterval = 500ms;
 constexpr Duration kManifestRepairInterval = 10s;  // Leaves time for steps that free disk space.
 constexpr uint64_t kMaxUnpackedPercent = 1;        // Of the free space.
 
@@ -124,6 +125,7 @@ BatchLocation SegmentPool::Allocate(uint64_t batch_bytes) {
 void SegmentPool::OnBatchSynced(Generation oldest_generation) {
   is_packing_check_due_ |= synced_generation_ != GetCurrentSegment().generation;
   synced_generation_ = GetCurrentSegment().generation;
+  has_unchecked_commit_ = true;
   synced_end_offset_ = GetCurrentSegment().end_offset;
   synced_size_bytes_ = GetCurrentSegment().size_bytes;
   while (files_.in_use.front().generation < oldest_generation) {
@@ -181,6 +183,28 @@ void SegmentPool::SetFreeBytes(uint64_t free_bytes, uint64_t surplus_bytes,
   packing_budget_bytes_ = kMaxPackingBudgetBytes;
   is_packing_check_due_ = true;
   Maintain();
+  if (loop_.Now() >= next_identity_check_time_ && std::exchange(has_unchecked_commit_, false)) {
+    CheckCurrentSegment();
+  }
+}
+
+// If another program has removed or replaced the file, each further commit is lost too. So this
+// does not wait for the next pass over all files.
+void SegmentPool::CheckCurrentSegment() {
+  next_identity_check_time_ = TimePoint::max();
+  Segment segment = GetCurrentSegment();
+  segment.end_offset = segment.size_bytes = 0;  // The verifier reads no block.
+  auto status = std::make_shared<Status>();
+  loop_.RunInBackground(
+      BackgroundExecutor::kBulk,
+      [status, verifier = SegmentVerifier(file_system_, manifest_, segment)]() mutable {
+        *status = verifier.VerifyNextRange().status();
+      },
+      guard_.Wrap([this, status, location = segment.GetLocation(0)] {
+        next_identity_check_time_ = loop_.Now() + kMinIdentityCheckInterval;
+        // With io_error, the process may only lack a free descriptor.
+        if (!status->ok() && status->code() != ErrorCode::kIoError) MarkDamaged(location, *status);
+      }));
 }
 
 std::vector<FileCheck> SegmentPool::CreateFileChecks() {

@@ -74,6 +74,7 @@ class SegmentPool {
   void AddSpare(absl::AnyInvocable<Result<Segment>(Generation)> prepare);
   void StoreManifest();
   void RetireSegment(Segment segment);
+  void CheckCurrentSegment();
   bool StartPacking();
   void RunPackingStep();
   void FinishPacking(const Status& status);
@@ -98,6 +99,8 @@ class SegmentPool {
   Generation synced_generation_;
   uint64_t synced_end_offset_;  // In that generation.
   uint64_t synced_size_bytes_;
+  TimePoint next_identity_check_time_;
+  bool has_unchecked_commit_ = false;
   TimePoint manifest_repair_time_ = TimePoint::max();  // Of the next attempt.
   uint64_t free_bytes_ = 0;
   uint64_t surplus_bytes_ = 0;

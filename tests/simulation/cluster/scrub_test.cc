@@ -50,6 +50,15 @@ class ScrubTest : public ClusterFixture {
     }
   }
 
+  void ReplaceWithCopy(size_t index, const std::string& name) {
+    const std::unique_ptr<File> file = OpenFile(index, name);
+    const auto copy = GetDisk(index).Open("copy", FileSystem::OpenMode::kCreateOrTruncate);
+    ASSERT_TRUE((*copy)->Write(0, *file->Read(0, *file->GetSize())).ok());
+    ASSERT_TRUE((*copy)->Sync().ok());
+    ASSERT_TRUE(GetDisk(index).Rename("copy", name).ok());
+    ASSERT_TRUE(GetDisk(index).SyncDirectory().ok());
+  }
+
   pb::ScrubReply PollScrub(size_t index) {
     pb::ControlRequest request;
     request.mutable_scrub()->set_id(request_id_);
@@ -278,6 +287,29 @@ TEST_P(ScrubTest, GracefulStopRepairsAllFilesOnceAnyDamageIsKnown) {
   ExpectPowerLossOfAllNodesLosesNothing();
 }
 
+TEST_P(ScrubTest, GracefulStopOfAllNodesRepairsDamageThatNoPassHasFound) {
+  StartFilledCluster();
+  for (size_t index = 0; index < 3; ++index) FlipBits(index);
+  for (size_t index = 0; index < 3; ++index) cluster_->StopNode(index);
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(simulator_.RunUntil([&] { return !cluster_->GetMachine(index).IsRunning(); }, 15s));
+  }
+  for (size_t index = 0; index < 3; ++index) cluster_->StartNode(index);
+  ExpectFilledDirectory("/a");
+  ExpectFilledDirectory("/b");
+}
+
+TEST_P(ScrubTest, CommitToAReplacedSegmentIsRepairedBeforeAnyPass) {
+  StartFilledCluster();
+  for (size_t index = 0; index < 3; ++index) {
+    for (const std::string& name : ListFiles(index, "log-")) ReplaceWithCopy(index, name);
+  }
+  ASSERT_EQ(Create("/acknowledged"), ErrorCode::kOk);
+  simulator_.RunFor(10s);
+  ExpectPowerLossOfAllNodesLosesNothing();
+  EXPECT_EQ(Lookup("/acknowledged"), ErrorCode::kOk);
+}
+
 TEST_P(ScrubTest, GracefulStopAbandonsAnImpossibleRepair) {
   StartFilledCluster();
   GetDisk(0).GetConditions().capacity_bytes = GetDisk(0).GetUsedBytes() / 100;
@@ -331,6 +363,51 @@ TEST_P(ScrubTest, ReplicaThatRepairsItsFileExposesAPeerWhoseStateDiffers) {
   ExpectRepair((index + 1) % 3);
   EXPECT_TRUE(simulator_.RunUntil([&] { return IsMismatched(index); }, 3s));
   EXPECT_FALSE(IsMismatched((index + 2) % 3));
+}
+
+TEST_P(ScrubTest, PeriodicPassFindsDamagedMemoryUnderWrites) {
+  StartFilledCluster(kScrubInterval);
+  for (int count = 0; count < 4; ++count) StartWriter();
+  const size_t index = (GetLeaderIndex(kFirstShard) + GetParam()) % 3;
+  CorruptState(index);
+  ASSERT_TRUE(simulator_.RunUntil([&] { return IsMismatched(index); }, 3 * kScrubInterval));
+  EXPECT_FALSE(AnswersLookup(index));
+  is_writing_ = false;
+  const auto is_peer_mismatched = [&] {
+    return IsMismatched((index + 1) % 3) || IsMismatched((index + 2) % 3);
+  };
+  EXPECT_FALSE(simulator_.RunUntil(is_peer_mismatched, 3 * kScrubInterval));
+  EXPECT_EQ(Create("/later"), ErrorCode::kOk);
+}
+
+TEST_P(ScrubTest, OnlyTwoRunningReplicasThatDifferBothWaitForTheThird) {
+  StartFilledCluster();
+  const size_t damaged = GetLeaderIndex(kFirstShard);
+  const size_t intact = (damaged + 1) % 3;
+  const size_t stopped = (damaged + 2) % 3;
+  cluster_->GetMachine(stopped).LosePower();
+  CorruptState(damaged);
+  FlipBits(intact, "snapshot-1");
+  PollScrub(intact);
+  ASSERT_TRUE(
+      simulator_.RunUntil([&] { return IsMismatched(damaged) && IsMismatched(intact); }, 10s));
+  EXPECT_FALSE(AnswersLookup(damaged));
+
+  cluster_->StartNode(stopped);
+  ASSERT_TRUE(simulator_.RunUntil([&] { return !IsMismatched(intact); }, 20s));
+  EXPECT_TRUE(IsMismatched(damaged));
+  EXPECT_EQ(Create("/later"), ErrorCode::kOk);
+}
+
+TEST_P(ScrubTest, OutvotedReplicaDoesNotStopItsOnlyRunningPeer) {
+  StartFilledCluster(kScrubInterval);
+  const size_t intact = GetLeaderIndex(kFirstShard);
+  const size_t damaged = (intact + 1) % 3;
+  CorruptState(damaged);
+  ASSERT_TRUE(simulator_.RunUntil([&] { return IsMismatched(damaged); }, 3 * kScrubInterval));
+  cluster_->GetMachine((intact + 2) % 3).LosePower();
+  EXPECT_FALSE(simulator_.RunUntil([&] { return IsMismatched(intact); }, 15s));
+  EXPECT_EQ(Create("/later"), ErrorCode::kOk);
 }
 
 // Only the mismatched replica has the last entry, so it must win the election.
