@@ -129,6 +129,13 @@ class AsyncClient {
   // Delivers the id of the seal of `path` or of one of its ancestors, if there is one.
   void GetSeal(std::string_view path, ResultCallback<std::optional<uint64_t>> done);
 
+  // Copies the directory `source`, which must be sealed or below a sealed one, to the new path
+  // `destination`. The copy appears atomically, and is not sealed. Its files have the locations of
+  // the source's, and both become shared. The timeout applies to each request, not to the call.
+  // Delivers the totals of the copy.
+  void CloneTree(std::string_view source, std::string_view destination,
+                 ResultCallback<DiskUsage> done);
+
   // Below a directory that has reached a limit, growth fails with quota_exceeded. SetQuota keeps a
   // limit that `limits` lacks. It and ClearQuota need the admin role.
   void SetQuota(std::string_view path, const QuotaLimits& limits, ResultCallback<Quota> done);
@@ -139,6 +146,21 @@ class AsyncClient {
   // Any reader may get them again until the batch is acknowledged. Both need the admin role.
   void ReadGarbage(size_t limit, ResultCallback<GarbageBatch> done);
   void AcknowledgeGarbage(const GarbageBatch& batch, StatusCallback done);
+
+  // Delivers the position of the change feed at one instant during the call. It needs every shard.
+  // This and ReadChanges need the admin role, and `ridgeway changes enable`.
+  void GetChangeCursor(ResultCallback<std::string> done);
+
+  // Delivers the next changes after `cursor`. Those whose paths overlap come in their real order.
+  // An empty batch means that none remains of the changes before the end of the wait. Fails with
+  // cursor_expired if the shards no longer have all of them.
+  void ReadChanges(std::string_view cursor, const ReadChangesOptions& options,
+                   ResultCallback<ChangeBatch> done);
+
+  // Lists a directory of up to 1,000 children until they differ from those in `options.cursor`, and
+  // delivers the differences, without intermediate states. It needs only a read grant, and no feed.
+  void WatchDirectory(std::string_view path, WatchOptions options,
+                      ResultCallback<ChangeBatch> done);
 
   const ClientStatistics& GetStatistics() const;
 

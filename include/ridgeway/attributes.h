@@ -42,8 +42,13 @@ struct Attributes {
   std::optional<std::string> link_target;
   std::optional<Layout> layout;  // Files only.
   std::optional<UserAttributes> user_attributes;
+  // Files only. Other files may have the same locations. No write clears it, and a file that
+  // replaces a shared one inherits it.
+  bool is_shared = false;
 
-  bool empty() const { return !(mode || uid || gid || link_target || layout || user_attributes); }
+  bool empty() const {
+    return !(mode || uid || gid || link_target || layout || user_attributes || is_shared);
+  }
   bool operator==(const Attributes&) const = default;
 };
 

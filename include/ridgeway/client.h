@@ -69,6 +69,7 @@ class Client {
   Result<uint64_t> SealTree(std::string_view path);
   Status UnsealTree(std::string_view path);
   Result<std::optional<uint64_t>> GetSeal(std::string_view path);
+  Result<DiskUsage> CloneTree(std::string_view source, std::string_view destination);
 
   Result<Quota> SetQuota(std::string_view path, const QuotaLimits& limits);
   Result<std::optional<Quota>> GetQuota(std::string_view path);
@@ -76,6 +77,10 @@ class Client {
 
   Result<GarbageBatch> ReadGarbage(size_t limit = 1000);
   Status AcknowledgeGarbage(const GarbageBatch& batch);
+
+  Result<std::string> GetChangeCursor();
+  Result<ChangeBatch> ReadChanges(std::string_view cursor, const ReadChangesOptions& options = {});
+  Result<ChangeBatch> WatchDirectory(std::string_view path, WatchOptions options = {});
 
   ClientStatistics GetStatistics();
 

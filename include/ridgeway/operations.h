@@ -123,6 +123,38 @@ struct GarbageBatch {
   std::string receipt;  // Opaque. Any client of the cluster can acknowledge the batch with it.
 };
 
+// One write that has changed the namespace.
+struct Change {
+  // A move into or out of the trash is a kRename, and a change of a seal is a kUpdate.
+  enum class Kind : uint8_t { kCreate, kMkdir, kUpdate, kDelete, kRmdir, kRename, kRemoveTree };
+
+  Kind kind = Kind::kCreate;
+  std::string path;
+  std::string destination;  // Only for kRename. It and kCreate replace what was there.
+  Entry entry;              // After the write, or the one that it removed.
+  std::string credential;   // The writer's name. Empty for the cluster itself, and in a watch.
+  int64_t time_ns = 0;      // By the cluster's clock, for information only. 0 in a watch.
+};
+
+struct ChangeBatch {
+  std::vector<Change> changes;
+  std::string cursor;  // Opaque, and valid in any client of the cluster. It follows `changes`.
+};
+
+struct ReadChangesOptions {
+  // Only the changes at or below it, in its trashed trees too, and the renames and removals of its
+  // ancestors.
+  std::string path = "/";
+  std::chrono::nanoseconds timeout = std::chrono::seconds(5);  // Of the wait for a first change.
+  size_t limit = 10'000;  // The maximum number of changes. At least 1.
+};
+
+struct WatchOptions {
+  std::string cursor;  // Of the previous batch. Without one, the call only takes the first listing.
+  std::chrono::nanoseconds interval = std::chrono::seconds(1);  // The mean time between listings.
+  std::optional<std::chrono::nanoseconds> timeout;              // Of the wait for a change.
+};
+
 struct NamedEntry {
   std::string name;  // From List, the base name. From Walk, the absolute path.
   Entry entry;

@@ -26,8 +26,9 @@ enum class ErrorCode : uint8_t {
   kIoError = 13,
   kCorruption = 14,
   kQuotaExceeded = 15,
-  kReadOnly = 16,  // The write would change a sealed tree.
-  kLinkLoop = 17,  // A path has more than kMaxFollowedLinkCount symbolic links.
+  kReadOnly = 16,       // The write would change a sealed tree.
+  kLinkLoop = 17,       // A path has more than kMaxFollowedLinkCount symbolic links.
+  kCursorExpired = 18,  // The change feed no longer has all changes after a cursor.
 };
 
 // Returns the snake_case name of `code`, such as "not_found".

@@ -43,6 +43,7 @@ int ToErrorNumber(const Status& status) {
     case ErrorCode::kUnavailable:
     case ErrorCode::kIoError:
     case ErrorCode::kCorruption:
+    case ErrorCode::kCursorExpired:
       break;
   }
   return EIO;

@@ -330,7 +330,7 @@ bool DecodeReply(ByteReader& reader, Reply& reply) {
   reply.feed_position = (flags & kHasFeed) ? reader.ReadVarint() : 0;
   reply.feed_routes = (flags & kHasFeed) ? reader.ReadBytes() : std::string_view();
   return reader.ok() && reply.disposition <= Disposition::kOverloaded &&
-         reply.error <= ErrorCode::kReadOnly;
+         reply.error <= ErrorCode::kCursorExpired;
 }
 
 void AppendEntry(const Entry& entry, std::string& output, uint64_t version_base) {
