@@ -41,10 +41,10 @@ file was deleted while the queue was off, so nothing replaced the old entry. The
 
 The cost: no garbage is delivered while any restore runs.
 
-## Two cases that stay open
+## Two cases that stayed open at first
 
 **The batch of a paused restore.** A restore that is paused within a batch sends the rest when it continues. In one run, that created 3,328 files whose data had been freed after a takeover.
-The test had been loosened to accept one batch, which hid a loss. Its strict form is back, as an expected failure. It now pauses the restore within a batch, so its result does not depend on timing.
+The test had been loosened to accept one batch, which hid a loss. Its strict form came back as an expected failure. It now pauses the restore within a batch, so its result does not depend on timing.
 
 | Option | Result |
 | --- | --- |
@@ -52,10 +52,10 @@ The test had been loosened to accept one batch, which hid a loss. Its strict for
 | Delete only the files whose locations were delivered | Not possible. A queue keeps the position of its deliveries, and no delivered locations |
 | Check the suspension before each create | Narrows the window to the creates in flight, and costs a round trip to all shards for each |
 | Print the paths that were created since the last confirmed renewal | Not built. It is safe and shortens the operator's verification, but the files stay |
-| Each create names its suspension, and a shard that lacks it refuses the create | Not built. It closes the case, and needs a new field in a logged write |
+| Each create names its suspension, and a shard that lacks it refuses the create | [Built later](fence-of-a-paused-restore.md). It needs a new field in a logged write |
 
 `test_replaced_attempt_fails_and_keeps_the_intact_files` has the case that rules out the first option.
 
 **Two deleted copies.** Each delete queues the location. The search of `garbage resume shared-locations` removes only the locations of existing files, so after both deletes the first entry stays, and is
 delivered one delay after the first delete. The guess was that this needs two shards. With a delay of 6 s and deletes 7 s apart, the location was delivered right after the resumption, on one shard as on two.
-A fix could make that search keep only the newest entry of each location. `test_delay_starts_at_the_delete_of_the_last_copy` is the expected failure.
+That search [now keeps](fence-of-a-paused-restore.md#two-deleted-copies) only the newest entry of each location.

@@ -60,6 +60,16 @@ struct WriteExtensions {
   }
 };
 
+// Call it after WriteExtensions::AttachTo.
+void AttachGarbageFence(const ClientCore& core, Call& call) {
+  static_assert(kExtensionsWithField < 2 * kGarbageFenceExtension, "the field must be the last");
+  if (core.garbage_fence().empty() || call.request.locations.empty()) return;
+  Extensions& extensions = call.request.extensions;
+  if (extensions.flags == 0) call.argument.clear();
+  AppendBytes(core.garbage_fence(), call.argument);
+  extensions = {extensions.flags | kGarbageFenceExtension, call.argument};
+}
+
 // Adds kKeptLocationsExtension to `flags` if there are `kept_locations`.
 Result<WriteExtensions> EncodeExtensions(uint32_t flags, const Attributes& attributes,
                                          const std::vector<Location>& kept_locations = {}) {
@@ -120,7 +130,7 @@ void StartEntryWrite(ClientCore& core, Call& call, ResultCallback<Entry> done) {
     Result<Entry> entry = GetEntryResult(call, reply);
     if (entry.ok() && call.request.operation == Operation::kCreate) {
       entry->locations = std::move(call.request.locations);
-      if (call.request.extensions.flags != 0) {
+      if (call.request.extensions.Has(kAttributesExtension)) {
         entry->attribute_block =
             AttributeFields::ParseValid(*call.request.extensions.GetField(kAttributesExtension))
                 .Encode();
@@ -140,6 +150,7 @@ void StartCreate(ClientCore& core, std::string_view path, CreateOptions& options
   (*call)->request.replace = options.replace;
   (*call)->request.if_version = options.if_version;
   extensions.AttachTo(**call);
+  AttachGarbageFence(core, **call);
   StartEntryWrite(core, **call, std::move(done));
 }
 
@@ -167,6 +178,7 @@ void StartUpdate(ClientCore& core, std::string_view path, UpdateOptions& options
                         !options.attributes.link_target;
   request.if_version = options.if_version;
   extensions.AttachTo(**call);
+  AttachGarbageFence(core, **call);
   (*call)->entry_callback = std::move(done);
   StartWrite(core, **call,
              [&core](Call& call, const Reply& reply) { FinishUpdate(core, call, reply); });
@@ -188,7 +200,7 @@ void StartExtendedUpdate(ClientCore& core, std::string_view path, UpdateOptions 
 // show that it needs an extension.
 void FinishUpdate(ClientCore& core, Call& call, const Reply& reply) {
   Request& request = call.request;
-  const bool is_plain = request.extensions.flags == 0 && !request.size;
+  const bool is_plain = !request.extensions.Has(~kGarbageFenceExtension) && !request.size;
   if (is_plain && reply.error == ErrorCode::kIsDirectory && request.mtime_ns &&
       !request.has_locations && !IsRootPath(call.path)) {
     return StartExtendedUpdate(core, call.path,

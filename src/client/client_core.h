@@ -27,6 +27,10 @@ class ClientCore {
   ClusterPropertyCache& cluster_properties() { return cluster_properties_; }
   ClientStatistics& statistics() { return statistics_; }
 
+  // Unless it is empty, later writes that add locations carry it. See kGarbageFenceExtension.
+  const std::string& garbage_fence() const { return garbage_fence_; }
+  void set_garbage_fence(std::string fence) { garbage_fence_ = std::move(fence); }
+
   // The number of write batches, or of lookup batches, that have not ended.
   size_t& GetBatchCount(bool is_write) {
     return is_write ? write_batch_count_ : lookup_batch_count_;
@@ -76,6 +80,7 @@ class ClientCore {
   const size_t max_path_bytes_;
   ClientStatistics statistics_;
   Dispatcher dispatcher_;
+  std::string garbage_fence_;
   ClusterPropertyCache cluster_properties_{dispatcher_};
   CallbackGuard guard_;
 };

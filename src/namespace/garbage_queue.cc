@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "base/coding.h"
 #include "base/ids.h"
 #include "base/injected_bug.h"
 #include "namespace/timestamp_list.h"
@@ -66,18 +67,34 @@ void GarbageQueue::Configure(const pb::GarbageSettings& settings) {
   if (settings.version() > header_.settings().version()) *header_.mutable_settings() = settings;
 }
 
-bool GarbageQueue::Suspend(std::string_view reason, bool records_start) {
-  if (absl::c_linear_search(header_.suspensions(), reason)) return true;
-  if (reason.size() > kMaxReasonBytes || header_.suspensions_size() >= kMaxSuspensionCount) {
-    return false;
+bool GarbageQueue::Suspend(std::string_view reason, bool records_start, uint64_t fence_id) {
+  const bool is_new = !absl::c_linear_search(header_.suspensions(), reason);
+  if (is_new) {
+    if (reason.size() > kMaxReasonBytes || header_.suspensions_size() >= kMaxSuspensionCount) {
+      return false;
+    }
+    header_.add_suspensions(std::string(reason));
   }
-  header_.add_suspensions(std::string(reason));
-  if (records_start) {
-    pb::GarbageQueueHeader::SuspensionStart& start = *header_.add_suspension_starts();
-    start.set_reason(std::string(reason));
-    start.set_next_sequence(header_.next_sequence());
+  if (!records_start || (!is_new && fence_id == 0)) return true;
+  auto& starts = *header_.mutable_suspension_starts();
+  auto start = absl::c_find_if(starts, [&](const auto& item) { return item.reason() == reason; });
+  if (start == starts.end()) {
+    starts.Add()->set_reason(std::string(reason));
+    start = starts.end() - 1;
+    // An inherited suspension is older than the shard's first location.
+    if (is_new) start->set_next_sequence(header_.next_sequence());
   }
+  if (start->fence_id() == 0) start->set_fence_id(fence_id);
   return true;
+}
+
+bool GarbageQueue::HasSuspensionWithFence(std::string_view fence) const {
+  for (ByteReader reader(fence); reader.remaining().size() >= sizeof(uint64_t);) {
+    const auto id = reader.ReadFixed<uint64_t>();
+    const auto has_id = [id](const auto& start) { return start.fence_id() == id; };
+    if (id != 0 && absl::c_any_of(header_.suspension_starts(), has_id)) return true;
+  }
+  return false;
 }
 
 void GarbageQueue::Resume(std::string_view reason) {

@@ -43,8 +43,12 @@ class GarbageQueue {
   void Configure(const pb::GarbageSettings& settings);
 
   // Returns false if `reason` is too long, or if there are too many others.
-  bool Suspend(std::string_view reason, bool records_start = false);
+  // `fence_id` requires `records_start`. See pb::GarbageRequest.
+  bool Suspend(std::string_view reason, bool records_start = false, uint64_t fence_id = 0);
   void Resume(std::string_view reason);
+
+  // `fence` is the field of kGarbageFenceExtension.
+  bool HasSuspensionWithFence(std::string_view fence) const;
 
   // Merges old timestamps, and drops the oldest at the limit, which can only postpone a delivery.
   void AddTimestamp(const pb::GarbageTimestamp& timestamp);

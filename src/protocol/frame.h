@@ -151,13 +151,16 @@ enum ExtensionFlag : uint32_t {
   kSealQueryExtension = 16,  // kLookup. The reply's payload is the id of the entry's seal, or 0.
   // kUpdate and kDelete. Its field lists locations that the write does not queue as garbage.
   kKeptLocationsExtension = 32,
+  // kCreate and kUpdate. Its field is a list of 64-bit ids. The write fails with version_mismatch
+  // unless a suspension of the shard's garbage queue has one of them as its fence id.
+  kGarbageFenceExtension = 64,
 };
 
 inline constexpr uint32_t kExtensionsWithField =
-    kAttributesExtension | kNamePrefixExtension | kKeptLocationsExtension;
+    kAttributesExtension | kNamePrefixExtension | kKeptLocationsExtension | kGarbageFenceExtension;
 
 // A node refuses a request with any other flag, and ends at a logged one.
-inline constexpr uint32_t kKnownExtensionFlags = 2 * kKeptLocationsExtension - 1;
+inline constexpr uint32_t kKnownExtensionFlags = 2 * kGarbageFenceExtension - 1;
 
 // Views point into the frame, or into the caller's strings.
 struct Request {

@@ -7,6 +7,7 @@ import time
 import pytest
 import ridgeway
 
+from local_cluster import wait_until
 from test_garbage import create_files, drain_garbage
 from test_restore_safety import (assert_each_object_is_live_or_delivered, create_source,
                                  signal_after_first_file, start_command)
@@ -59,7 +60,17 @@ def test_copy_deleted_during_a_concurrent_restore_frees_nothing(create_cluster, 
     assert_each_object_is_live_or_delivered(cluster, client, range(FILE_COUNT))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first delete's entry stays")
+def measure_delivery_delay_s(cluster, client, path, *commands):
+    """Deletes the last copy `path` and runs the garbage `commands`, which must leave one entry."""
+    start_time = time.monotonic()
+    client.delete(path)
+    for command in commands:
+        cluster.run("garbage", *command.split())
+    assert cluster.run_json("garbage", "status")["location_count"] == 1
+    wait_until(lambda: client.read_garbage().locations, "the delivery of the location")
+    return time.monotonic() - start_time
+
+
 def test_delay_starts_at_the_delete_of_the_last_copy(create_cluster, tmp_path):
     delay_s = 4
     cluster, client, _ = run_overlapping_restores(create_cluster, tmp_path / "backup",
@@ -67,9 +78,23 @@ def test_delay_starts_at_the_delete_of_the_last_copy(create_cluster, tmp_path):
     cluster.run("garbage", "enable", "--delay", delay_s)
     client.delete("/copy")
     time.sleep(delay_s + 1)
-    client.delete(LAST_PATH)
-    cluster.run("garbage", "resume", "shared-locations")
-    assert client.read_garbage().locations == []
+    resumption = "resume shared-locations"
+    assert measure_delivery_delay_s(cluster, client, LAST_PATH, resumption) >= delay_s
+
+
+@pytest.mark.parametrize("first_path, last_path", [("/a/f", "/b/f"), ("/b/f", "/a/f")])
+def test_latest_entry_of_a_location_stays_on_any_shard(create_cluster, first_path, last_path):
+    cluster = create_cluster(node_count=3)
+    cluster.run("admin", "balancer", "off")
+    cluster.run("garbage", "enable", "--delay", 2)
+    client = ridgeway.Client(cluster.config_path, timeout=60)
+    for directory, shard in (("/a", 2), ("/b", 3)):
+        client.mkdir(directory)
+        client.create(f"{directory}/f", locations=[(7, 1)])
+        cluster.run("admin", "migrate", directory, "--to", shard)
+    client.delete(first_path)
+    wait_until(lambda: client.read_garbage().locations, "the end of the first entry's delay")
+    assert measure_delivery_delay_s(cluster, client, last_path, "disable", "enable") >= 2
 
 
 def list_suspensions(cluster):
@@ -171,14 +196,25 @@ def count_restored_files_with_freed_data(create_cluster, backup_path):
                for _, entry in client.walk("/", server=7))
 
 
-def test_replaced_attempt_starts_no_batch_once_data_is_freed(create_cluster, tmp_path):
-    file_count = count_restored_files_with_freed_data(create_cluster, tmp_path / "backup")
-    assert file_count < BATCH_FILE_COUNT
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no fence rejects a late create")
 def test_replaced_attempt_does_not_restore_a_freed_file(create_cluster, tmp_path):
     assert count_restored_files_with_freed_data(create_cluster, tmp_path / "backup") == 0
+
+
+def test_restore_continues_with_a_new_fence_if_no_data_was_freed(create_cluster, tmp_path):
+    cluster, client = create_source(create_cluster, file_count=FILE_COUNT)
+    cluster.run("backup", tmp_path / "backup")
+    client.remove_tree("/team", permanent=True)
+    process = start_stopped_restore(cluster, client, tmp_path / "backup")
+    try:
+        stop_within_a_batch(process, client)
+        (reason,) = list_suspensions(cluster)
+        cluster.run("garbage", "resume", reason)
+    finally:
+        process.send_signal(signal.SIGCONT)
+    assert process.wait() == 0
+    assert client.get_disk_usage("/").file_count == FILE_COUNT
+    assert list_suspensions(cluster) == []
+    assert_each_object_is_live_or_delivered(cluster, client, range(FILE_COUNT))
 
 
 def test_more_restores_than_suspensions_succeed(create_cluster, tmp_path):

@@ -182,7 +182,7 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
   ImportOptions options = request.import;
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
-  options.check_before_batch = [&] { return guard.CheckBeforeCreates(); };
+  options.acquire_fence = std::bind_front(&RestoreGuard::AcquireFence, &guard);
   options.on_create_result = [&](const EntryRecord& record, ErrorCode code) {
     const bool exists = code == ErrorCode::kOk || code == ErrorCode::kExists;
     if (code == ErrorCode::kOk) locations.MarkCreated(record);

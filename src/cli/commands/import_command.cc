@@ -63,7 +63,7 @@ Status RunUnderGarbageGuard(Session& session, const std::string& root_path, Impo
   RIDGEWAY_RETURN_IF_ERROR(
       AddContext("--mirror needs the admin role and every shard to suspend the garbage delivery",
                  guard.ObserveQueues(/*restores_settings=*/false)));
-  options.check_before_batch = [&] { return guard.CheckBeforeCreates(); };
+  options.acquire_fence = std::bind_front(&RestoreGuard::AcquireFence, &guard);
   options.on_create_result = [&](const EntryRecord&, ErrorCode code) {
     if (code == ErrorCode::kOutcomeUnknown) guard.RecordUnknownOutcome();
   };

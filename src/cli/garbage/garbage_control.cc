@@ -57,26 +57,33 @@ Result<uint64_t> WaitForRemovedTrees(Session& session, pb::GarbageReply queue) {
   return queue.header().next_sequence();
 }
 
-std::vector<pb::SequenceRange> FindLiveRanges(const pb::GarbageReply& page, uint64_t end,
-                                              LocationPredicate is_live) {
-  std::vector<pb::SequenceRange> live_ranges;
+using EntryPredicate = absl::FunctionRef<bool(const QueuedLocation&)>;
+
+std::vector<pb::SequenceRange> FindObsoleteRanges(const pb::GarbageReply& page, uint64_t end,
+                                                  EntryPredicate is_obsolete) {
+  std::vector<pb::SequenceRange> obsolete_ranges;
   const std::vector<Location> locations = ToLocations(page.locations());
   auto location = locations.begin();
+  auto timestamp = page.timestamps().begin();
   for (const pb::SequenceRange& range : page.ranges()) {
     for (uint64_t sequence = range.first();
          sequence < std::min(range.end(), end) && location != locations.end(); ++sequence) {
-      if (!is_live(*location++)) continue;
-      if (live_ranges.empty() || live_ranges.back().end() != sequence) {
-        live_ranges.emplace_back().set_first(sequence);
+      while (timestamp != page.timestamps().end() && timestamp->end_sequence() <= sequence)
+        ++timestamp;
+      const int64_t time_us =
+          timestamp == page.timestamps().end() ? INT64_MAX : timestamp->time_us();
+      if (!is_obsolete({*location++, page.shard(), sequence, time_us})) continue;
+      if (obsolete_ranges.empty() || obsolete_ranges.back().end() != sequence) {
+        obsolete_ranges.emplace_back().set_first(sequence);
       }
-      live_ranges.back().set_end(sequence + 1);
+      obsolete_ranges.back().set_end(sequence + 1);
     }
   }
-  return live_ranges;
+  return obsolete_ranges;
 }
 
 Result<uint64_t> CancelOnShard(Session& session, ShardId shard, uint64_t first, uint64_t end,
-                               LocationPredicate is_live) {
+                               EntryPredicate is_obsolete) {
   uint64_t cancelled_count = 0;
   while (first < end) {
     pb::GarbageRequest request;
@@ -87,12 +94,14 @@ Result<uint64_t> CancelOnShard(Session& session, ShardId shard, uint64_t first, 
     if (page.ranges().empty()) break;
     first = page.ranges().rbegin()->end();
 
-    const std::vector<pb::SequenceRange> live_ranges = FindLiveRanges(page, end, is_live);
+    const std::vector<pb::SequenceRange> obsolete_ranges =
+        FindObsoleteRanges(page, end, is_obsolete);
     pb::SequenceRangeList& cancel = *request.mutable_command()->mutable_cancel();
-    for (const pb::SequenceRange& range : live_ranges) {
+    for (const pb::SequenceRange& range : obsolete_ranges) {
       *cancel.add_ranges() = range;
       cancelled_count += range.end() - range.first();
-      if (cancel.ranges_size() < kMaxGarbageRangeCount && &range != &live_ranges.back()) continue;
+      if (cancel.ranges_size() < kMaxGarbageRangeCount && &range != &obsolete_ranges.back())
+        continue;
       RIDGEWAY_RETURN_IF_ERROR(SendUntilAnswered(session, request).status());
       cancel.clear_ranges();
     }
@@ -178,8 +187,9 @@ Status ReplaceGarbageSettings(Session& session, const pb::GarbageSettings& setti
 }
 
 Status SuspendGarbageDelivery(Session& session, std::string_view reason,
-                              const std::set<ShardId>& skipped_shards) {
+                              const std::set<ShardId>& skipped_shards, uint64_t fence_id) {
   pb::GarbageRequest request;
+  request.set_fence_id(fence_id);
   request.mutable_command()->set_suspend(std::string(reason));
   request.mutable_command()->set_records_start(true);
   return SendUntilAnswered(session, request, skipped_shards).status();
@@ -217,9 +227,16 @@ Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
 
 Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
                                      const QueueEnds& ends, QueueEnds starts) {
+  const auto is_obsolete = [&](const QueuedLocation& entry) { return is_live(entry.location); };
+  return CancelQueuedLocations(session, is_obsolete, ends, std::move(starts));
+}
+
+Result<uint64_t> CancelQueuedLocations(Session& session, EntryPredicate is_obsolete,
+                                       const QueueEnds& ends, QueueEnds starts) {
   uint64_t cancelled_count = 0;
   for (const auto& [shard, end] : ends) {
-    RIDGEWAY_ASSIGN_OR_RETURN(count, CancelOnShard(session, shard, starts[shard], end, is_live));
+    RIDGEWAY_ASSIGN_OR_RETURN(count,
+                              CancelOnShard(session, shard, starts[shard], end, is_obsolete));
     cancelled_count += count;
   }
   return cancelled_count;

@@ -47,19 +47,32 @@ Status ReplaceGarbageSettings(Session& session, const pb::GarbageSettings& setti
 
 // A shard delivers nothing while it has any reason. It keeps its reasons across restarts.
 Status SuspendGarbageDelivery(Session& session, std::string_view reason,
-                              const std::set<ShardId>& skipped_shards = {});
+                              const std::set<ShardId>& skipped_shards = {}, uint64_t fence_id = 0);
 Status ResumeGarbageDelivery(Session& session, std::string_view reason,
                              const std::set<ShardId>& skipped_shards = {});
 
 // Waits until the removed trees have queued their locations, and returns each next sequence.
 Result<QueueEnds> WaitForQueueEnds(Session& session);
 
+struct QueuedLocation {
+  Location location;
+  ShardId shard = 0;
+  uint64_t sequence = 0;
+  int64_t release_time_us =
+      0;  // Its delay counts from this issue time. INT64_MAX if it has none yet.
+};
+
+// Removes the locations from `starts` to `ends` that `is_obsolete` accepts, and returns their
+// number. Suspend the delivery first.
+Result<uint64_t> CancelQueuedLocations(Session& session,
+                                       absl::FunctionRef<bool(const QueuedLocation&)> is_obsolete,
+                                       const QueueEnds& ends, QueueEnds starts = {});
+
 // Omits the locations before `starts`.
 Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
                             absl::FunctionRef<void(const Location&)> visit, QueueEnds starts = {});
 
-// Removes the locations from `starts` to `ends` that `is_live` accepts, and returns their number.
-// Suspend the delivery first.
+// CancelQueuedLocations for each entry of the locations that `is_live` accepts.
 Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
                                      const QueueEnds& ends, QueueEnds starts = {});
 

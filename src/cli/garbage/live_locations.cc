@@ -1,8 +1,10 @@
 #include "cli/garbage/live_locations.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/check.h"
 #include "base/errors.h"
@@ -17,24 +19,55 @@ namespace {
 
 using LocationSet = absl::flat_hash_set<std::pair<uint64_t, uint32_t>>;  // Object and server.
 
-Result<LocationSet> ReadBacklog(Session& session, const QueueEnds& starts, const QueueEnds& ends,
-                                LocationPredicate is_selected = kIsAnyLocation) {
-  LocationSet backlog;
+struct Backlog {
+  LocationSet locations;
+  LocationSet repeated_locations;  // Those with several entries.
+};
+
+Result<Backlog> ReadBacklog(Session& session, const QueueEnds& ends,
+                            LocationPredicate is_selected = kIsAnyLocation) {
+  Backlog backlog;
   const auto add_location = [&](const Location& location) {
-    if (is_selected(location)) backlog.emplace(location.object, location.server);
+    if (is_selected(location) &&
+        !backlog.locations.emplace(location.object, location.server).second)
+      backlog.repeated_locations.emplace(location.object, location.server);
   };
-  RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(session, ends, add_location, starts));
+  RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(session, ends, add_location));
   return backlog;
 }
 
-std::string MakeFilter(std::initializer_list<const LocationSet*> sets) {
-  size_t count = 0;
-  for (const LocationSet* set : sets) count += set->size();
-  LocationFilter filter(count);
-  for (const LocationSet* set : sets) {
-    for (const auto& [object, server] : *set) filter.AddLocation({server, object});
-  }
+std::string MakeFilter(const LocationSet& locations) {
+  LocationFilter filter(locations.size());
+  for (const auto& [object, server] : locations) filter.AddLocation({server, object});
   return filter.bytes();
+}
+
+// Keeps the entry of each of `locations` whose delay ends last. Each entry is dated after its own
+// release, so that one is dated after all of them.
+Status CancelRepeatedEntries(Session& session, const LocationSet& locations, QueueEnds starts,
+                             const QueueEnds& ends) {
+  if (locations.empty()) return {};
+  // A node of release 0.2.0 reports no times, so `starts` decides there.
+  using Rank = std::tuple<int64_t, bool, ShardId, uint64_t>;
+  absl::flat_hash_map<LocationSet::value_type, Rank> latest_ranks;
+  const auto rank_entry = [&](const QueuedLocation& entry) {
+    const LocationSet::value_type key(entry.location.object, entry.location.server);
+    if (!locations.contains(key)) return false;
+    const Rank rank(entry.release_time_us, entry.sequence >= starts[entry.shard], entry.shard,
+                    entry.sequence);
+    Rank& latest_rank = latest_ranks.try_emplace(key, rank).first->second;
+    latest_rank = std::max(latest_rank, rank);
+    return false;
+  };
+  RIDGEWAY_RETURN_IF_ERROR(CancelQueuedLocations(session, rank_entry, ends).status());
+  // A time may have changed since, so only the position identifies an entry.
+  const auto is_earlier = [&](const QueuedLocation& entry) {
+    const auto latest = latest_ranks.find({entry.location.object, entry.location.server});
+    if (latest == latest_ranks.end()) return false;
+    const auto& [time_us, is_after_start, shard, sequence] = latest->second;
+    return entry.shard != shard || entry.sequence != sequence;
+  };
+  return CancelQueuedLocations(session, is_earlier, ends).status();
 }
 
 }  // namespace
@@ -75,7 +108,8 @@ Result<QueuedLiveLocations> FindQueuedLiveLocations(Session& session,
                                                     const GarbageReplies& queues) {
   QueueEnds ends;
   for (const pb::GarbageReply& queue : queues) ends[queue.shard()] = queue.header().next_sequence();
-  RIDGEWAY_ASSIGN_OR_RETURN(backlog, ReadBacklog(session, {}, ends));
+  RIDGEWAY_ASSIGN_OR_RETURN(entries, ReadBacklog(session, ends));
+  LocationSet& backlog = entries.locations;
   QueuedLiveLocations queued;
   if (backlog.empty()) return queued;
   const auto add_file = [&](std::string_view directory, std::string_view name,
@@ -89,7 +123,7 @@ Result<QueuedLiveLocations> FindQueuedLiveLocations(Session& session,
     return Status();
   };
   RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(
-      session, [&] { return WalkOwners(session, add_file, MakeFilter({&backlog})); }));
+      session, [&] { return WalkOwners(session, add_file, MakeFilter(backlog)); }));
   return queued;
 }
 
@@ -97,38 +131,30 @@ Result<QueuedLiveLocations> FindQueuedLiveLocations(Session& session,
 Status CancelLocationsOfExistingFiles(Session& session, LocationPredicate is_selected,
                                       const QueueEnds& starts) {
   RIDGEWAY_ASSIGN_OR_RETURN(ends, WaitForQueueEnds(session));
-  RIDGEWAY_ASSIGN_OR_RETURN(unowned_earlier, ReadBacklog(session, {}, starts, is_selected));
-  RIDGEWAY_ASSIGN_OR_RETURN(unowned_later, ReadBacklog(session, starts, ends, is_selected));
-  if (unowned_earlier.empty() && unowned_later.empty()) return {};
-  for (const auto& location : unowned_later) unowned_earlier.erase(location);
+  RIDGEWAY_ASSIGN_OR_RETURN(backlog, ReadBacklog(session, ends, is_selected));
+  LocationSet& unowned = backlog.locations;
+  if (unowned.empty()) return {};
   const auto mark_obsolete = [&](const Location& location) {
-    unowned_earlier.erase({location.object, location.server});
-    unowned_later.erase({location.object, location.server});
+    unowned.erase({location.object, location.server});
+    backlog.repeated_locations.erase({location.object, location.server});
   };
   const auto mark_owned = [&](std::string_view, std::string_view,
                               std::span<const Location> locations) {
     std::ranges::for_each(locations, mark_obsolete);
     return Status();
   };
-  RIDGEWAY_RETURN_IF_ERROR(
-      WalkOwners(session, mark_owned, MakeFilter({&unowned_earlier, &unowned_later})));
+  RIDGEWAY_RETURN_IF_ERROR(WalkOwners(session, mark_owned, MakeFilter(unowned)));
   RIDGEWAY_ASSIGN_OR_RETURN(final_ends, WaitForQueueEnds(session));
   RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(session, final_ends, mark_obsolete, ends));
-  const auto cancel_obsolete = [&](const LocationSet& unowned, const QueueEnds& first,
-                                   const QueueEnds& end) {
-    const auto is_obsolete = [&](const Location& location) {
-      return is_selected(location) && !unowned.contains({location.object, location.server});
-    };
-    return CancelLiveLocations(session, is_obsolete, end, first);
+  const auto is_obsolete = [&](const Location& location) {
+    return is_selected(location) && !unowned.contains({location.object, location.server});
   };
-  RIDGEWAY_ASSIGN_OR_RETURN(earlier_count, cancel_obsolete(unowned_earlier, {}, starts));
-  RIDGEWAY_ASSIGN_OR_RETURN(later_count, cancel_obsolete(unowned_later, starts, ends));
-  const uint64_t cancelled_count = earlier_count + later_count;
+  RIDGEWAY_ASSIGN_OR_RETURN(cancelled_count, CancelLiveLocations(session, is_obsolete, ends));
   if (cancelled_count > 0) {
     PrintMessage(fmt::format("removed {} locations of existing files from the garbage queue",
                              cancelled_count));
   }
-  return {};
+  return CancelRepeatedEntries(session, backlog.repeated_locations, starts, ends);
 }
 
 }  // namespace ridgeway

@@ -28,8 +28,8 @@ struct QueuedLiveLocations {
 Result<QueuedLiveLocations> FindQueuedLiveLocations(Session& session, const GarbageReplies& queues);
 
 // Removes each location that `is_selected` accepts and that a live or trashed file has from the
-// garbage queues, and prints their number. If a location is queued both before and from `starts`,
-// or again during the call, removes the earlier copy, so that it gets the whole delay. Holds the
+// garbage queues, and prints their number. If a location is queued more than once, as after the
+// deletes of two copies, keeps only its latest entry, so that it gets the whole delay. Holds the
 // selected backlog in memory, and unless that is empty, reads the whole namespace. Suspend the
 // delivery first.
 Status CancelLocationsOfExistingFiles(Session& session,

@@ -104,10 +104,13 @@ Status RestoreGuard::RunUnderSuspension(std::string_view restore_name, bool expe
   return status;
 }
 
-Status RestoreGuard::CheckBeforeCreates() {
+// A new fence reaches no write before RenewSuspension has checked the deliveries of the lapse.
+Result<std::string> RestoreGuard::AcquireFence(std::string_view refused_fence) {
   const std::lock_guard lock(mutex_);
-  if (renewal_status_.ok() && suspension_->IsRenewalDue()) renewal_status_ = RenewSuspension();
-  if (renewal_status_.ok()) return {};
+  const bool is_refused = !refused_fence.empty() && refused_fence == suspension_->GetFence();
+  if (renewal_status_.ok() && (is_refused || suspension_->IsRenewalDue()))
+    renewal_status_ = RenewSuspension();
+  if (renewal_status_.ok()) return suspension_->GetFence();
   return Status(ErrorCode::kUnavailable, renewal_status_.message());
 }
 

@@ -42,8 +42,8 @@ class RestoreGuard {
                             const LocationSelection& restored, LocationPredicate is_created,
                             absl::FunctionRef<Status()> restore_entries);
 
-  // `restore_entries` calls these two on any thread. After an error it must create no more files.
-  Status CheckBeforeCreates();
+  // `restore_entries` calls these two on any thread. See ImportOptions::acquire_fence.
+  Result<std::string> AcquireFence(std::string_view refused_fence);
   void RecordUnknownOutcome() { has_unknown_outcome_ = true; }
 
   // Gives a cluster whose queue no administrator has configured the settings of the backup.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/coding.h"
 #include "base/errors.h"
 #include "cli/cut/cut_retry.h"
 #include "cli/environment.h"
@@ -19,7 +20,7 @@ constexpr ptrdiff_t kMaxRestoreSuspensionCount = 48;
 constexpr Duration kSuspensionTurnoverTimeout = 5s;
 constexpr Duration kMaxRetryInterval = 200ms;
 constexpr Duration kRenewalInterval = 1s;
-// If the restore whose suspension was taken over still runs, it has renewed it after this time.
+// If a restore without a fence still runs, it has renewed its suspension after this time.
 constexpr Duration kTakeoverDelay = 2 * kRenewalInterval;
 
 std::string GenerateReason(std::string_view prefix) {
@@ -33,6 +34,16 @@ bool IsWithinLimit(const GarbageReplies& queues, const std::string& reason) {
     return std::ranges::find(reasons, reason) - reasons.begin() < kMaxRestoreSuspensionCount;
   });
 }
+
+// Returns 0 if the shard lacks the suspension or its fence.
+uint64_t FindFenceId(const pb::GarbageReply& queue, const std::string& reason) {
+  for (const auto& start : queue.header().suspension_starts()) {
+    if (start.reason() == reason) return start.fence_id();
+  }
+  return 0;
+}
+
+bool IsBelowFenceVersion(const pb::GarbageReply& queue) { return !queue.stores_fences(); }
 
 // The search of a running 'garbage enable' may be older than the last write.
 bool MayQueueLocations(const GarbageReplies& queues) {
@@ -76,8 +87,12 @@ Result<GarbageReplies> RestoreSuspension::Suspend() {
   renewal_time_ = GetEnvironment().Now();
   // The ends of the queues must include the trees that were removed earlier.
   if (own_starts_.empty()) RIDGEWAY_RETURN_IF_ERROR(WaitForQueueEnds(*session_).status());
-  RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(*session_, reason_));
+  RIDGEWAY_RETURN_IF_ERROR(
+      SuspendGarbageDelivery(*session_, reason_, {}, GetEnvironment().GenerateRandom() | 1));
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(*session_));
+  fence_ids_.clear();
+  for (const pb::GarbageReply& queue : queues) fence_ids_.insert(FindFenceId(queue, reason_));
+  if (std::ranges::any_of(queues, IsBelowFenceVersion)) fence_ids_.clear();
   if (own_starts_.empty()) starts_ = own_starts_ = GetEndsAtSuspension(queues, reason_);
   return std::move(queues);
 }
@@ -133,6 +148,13 @@ Status RestoreSuspension::TakeOver(const GarbageReplies& queues, const std::stri
   return status;
 }
 
+// An id of 0 matches no suspension. It remains of one that ended right after its start.
+std::string RestoreSuspension::GetFence() const {
+  std::string fence;
+  for (const uint64_t id : fence_ids_) AppendFixed(id, fence);
+  return fence;
+}
+
 bool RestoreSuspension::IsRenewalDue() const {
   return GetEnvironment().Now() - renewal_time_ >= kRenewalInterval;
 }
@@ -142,7 +164,10 @@ Result<bool> RestoreSuspension::Renew() {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, PollGarbageQueues(*session_));
   renewal_time_ = GetEnvironment().Now();
   const auto lacks_suspension = [&](const pb::GarbageReply& queue) {
-    return queue.error() == 0 && std::ranges::count(queue.header().suspensions(), reason_) == 0;
+    if (queue.error() != 0) return false;
+    if (fence_ids_.empty()) return std::ranges::count(queue.header().suspensions(), reason_) == 0;
+    const uint64_t id = FindFenceId(queue, reason_);
+    return id == 0 || !fence_ids_.contains(id);
   };
   if (std::ranges::none_of(queues, lacks_suspension)) return false;
   RIDGEWAY_RETURN_IF_ERROR(Suspend().status());

@@ -10,7 +10,8 @@ namespace ridgeway {
 // A suspension of the garbage delivery that belongs to one command. The rule: a command ends only
 // its own suspension, and only after a search that began after its last write. To end another one,
 // it takes that over first, and searches then. So no location is delivered while a restore runs,
-// or on evidence that is older than a write of any restore.
+// or on evidence that is older than a write of any restore. The shards enforce the order: each
+// write carries the suspension's fence, and fails once any command has ended the suspension.
 class RestoreSuspension {
  public:
   // The reason is `reason_prefix` and a random number. Waits while the other restores hold too many
@@ -24,6 +25,9 @@ class RestoreSuspension {
 
   const std::string& reason() const { return reason_; }
   bool has_taken_over() const { return takeover_time_.has_value(); }
+
+  // The field of kGarbageFenceExtension. Empty below feature version 6. It changes after a lapse.
+  std::string GetFence() const;
 
   // Ends the other suspensions that start with `reason_prefix`.
   Status TakeOverAll(std::string_view reason_prefix);
@@ -56,6 +60,8 @@ class RestoreSuspension {
 
   Session* session_;
   std::string reason_;
+  // Several if the suspension has lapsed on some shards, or if restores share it.
+  std::set<uint64_t> fence_ids_;
   QueueEnds own_starts_;
   QueueEnds starts_;  // Of the earliest suspension that this one has replaced.
   TimePoint renewal_time_;

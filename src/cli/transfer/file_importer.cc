@@ -5,6 +5,8 @@
 #include "base/path.h"
 #include "cli/transfer/input_index.h"
 #include "cli/transfer/rounded_ids.h"
+#include "client/blocking_driver.h"
+#include "client/client_core.h"
 
 namespace ridgeway {
 namespace {
@@ -66,16 +68,50 @@ void VerifyExistingFiles(Client& client, std::span<const EntryRecord* const> rec
   }
 }
 
+using BatchResults = std::vector<Result<Entry>>;
+
+// Calls `write_items` with the indexes of all `item_count` items, and again with those that a
+// lapsed fence has stopped.
+BatchResults WriteUnderFence(Client& client, const ImportOptions& options, size_t item_count,
+                             absl::FunctionRef<BatchResults(std::span<const size_t>)> write_items) {
+  BatchResults results(item_count, Status(ErrorCode::kVersionMismatch));
+  std::string fence;
+  for (bool is_first_round = true;; is_first_round = false) {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < item_count; ++index) {
+      if (results[index].code() == ErrorCode::kVersionMismatch) indexes.push_back(index);
+    }
+    if (indexes.empty()) return results;
+    const Result<std::string> new_fence = options.acquire_fence(fence);
+    if (!new_fence.ok()) {
+      for (const size_t index : indexes) results[index] = new_fence.status();
+      return results;
+    }
+    if (!is_first_round && *new_fence == fence) return results;
+    fence = *new_fence;
+    client.driver().RunExclusively(
+        [&](AsyncClient& async_client) { async_client.core().set_garbage_fence(fence); });
+    BatchResults new_results = write_items(indexes);
+    for (size_t offset = 0; offset < indexes.size(); ++offset) {
+      results[indexes[offset]] = std::move(new_results[offset]);
+    }
+  }
+}
+
 void CreateFiles(Client& client, std::span<const EntryRecord* const> records,
                  const ImportOptions& options, ImportTracker& tracker) {
-  std::vector<NewFile> files;
-  files.reserve(records.size());
-  for (const EntryRecord* record : records) {
-    files.push_back({record->path, {record->size, record->locations, record->mtime_ns}});
-    if (!record->attribute_block.empty())
-      files.back().options.attributes = DecodeAttributes(record->attribute_block);
-  }
-  const std::vector<Result<Entry>> results = client.CreateMany(std::move(files));
+  const auto create_files = [&](std::span<const size_t> indexes) {
+    std::vector<NewFile> files;
+    files.reserve(indexes.size());
+    for (const size_t index : indexes) {
+      const EntryRecord& record = *records[index];
+      files.push_back({record.path, {record.size, record.locations, record.mtime_ns}});
+      if (!record.attribute_block.empty())
+        files.back().options.attributes = DecodeAttributes(record.attribute_block);
+    }
+    return client.CreateMany(std::move(files));
+  };
+  const BatchResults results = WriteUnderFence(client, options, records.size(), create_files);
   std::vector<const EntryRecord*> existing_records;
   uint64_t created_count = 0;
   for (size_t index = 0; index < records.size(); ++index) {
@@ -144,7 +180,13 @@ void UpdateFiles(Client& client, std::span<const EntryRecord* const> records,
       updates.push_back({record.path, PlanUpdate(record, *entry, options)});
     }
   }
-  const std::vector<Result<Entry>> results = client.UpdateMany(std::move(updates));
+  const auto update_files = [&](std::span<const size_t> indexes) {
+    std::vector<FileUpdate> selected_updates;
+    selected_updates.reserve(indexes.size());
+    for (const size_t index : indexes) selected_updates.push_back(updates[index]);
+    return client.UpdateMany(std::move(selected_updates));
+  };
+  const BatchResults results = WriteUnderFence(client, options, updates.size(), update_files);
   std::vector<const EntryRecord*> changed_records;  // Perhaps by another run of this import.
   for (size_t index = 0; index < results.size(); ++index) {
     const EntryRecord& record = *updated_records[index];

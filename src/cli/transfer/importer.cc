@@ -89,11 +89,7 @@ void RunFileStage(Client& client, const ImportOptions& options, BoundedQueue<Bat
     has_batch = batch.has_value();
     const auto started_at = GetEnvironment().Now();
     if (has_batch && !tracker.should_abort()) {
-      if (const Status status = options.check_before_batch(); !status.ok()) {
-        tracker.AddRecordFailure(*batch->files.front(), status);
-      } else {
-        ImportFiles(client, batch->files, options, tracker);
-      }
+      ImportFiles(client, batch->files, options, tracker);
       progress.AddEntries(batch->files.size());
     }
     limiter.FinishBatch(GetEnvironment().Now() - started_at);

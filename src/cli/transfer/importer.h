@@ -24,8 +24,12 @@ struct ImportOptions {
   const InputIndex* input = nullptr;  // Required by `update`, which frees none of its locations.
   bool removes_absent_attributes = false;  // With `update`.
 
-  // Runs before each batch of files, on any thread. The error unavailable aborts the import.
-  std::function<Status()> check_before_batch = [] { return Status(); };
+  // Returns the garbage fence for the next batch of writes, which may be empty. Its argument is
+  // empty, or a fence with which writes have got version_mismatch; those are repeated if the result
+  // differs. Runs on any thread. The error unavailable aborts the import.
+  std::function<Result<std::string>(std::string_view)> acquire_fence = [](std::string_view) {
+    return std::string();
+  };
 
   // Gets the cluster's answer to the create of each file, on any thread.
   std::function<void(const EntryRecord&, ErrorCode)> on_create_result = [](const EntryRecord&,

@@ -11,10 +11,15 @@
 namespace ridgeway {
 namespace {
 
+constexpr uint32_t kGarbageFenceFeatureVersion = 6;
 constexpr Duration kVoterTimeout = 250ms;
 constexpr Duration kVoterPollInterval = 1ms;
 
 uint64_t GetSize(const pb::SequenceRange& range) { return range.end() - range.first(); }
+
+bool StoresFences(const ShardState& state) {
+  return state.feature_version >= kGarbageFenceFeatureVersion;
+}
 
 Status CheckCommand(const pb::GarbageCommand& command) {
   if (command.has_add_timestamp() || command.has_raise_deliverable_end() ||
@@ -77,6 +82,8 @@ void GarbageService::RunCommand(const pb::GarbageRequest& request, raft::CallCal
   *entry.mutable_garbage() = command;
   if (request.has_stamp()) *entry.mutable_stamp() = request.stamp();
   entry.mutable_garbage()->set_records_freed_locations(command.has_acknowledge());
+  const bool stores_fence = command.has_suspend() && StoresFences(context_.state);
+  entry.mutable_garbage()->set_fence_id(stores_fence ? request.fence_id() : 0);
   if (command.has_acknowledge()) {
     // The delay may have been raised since the delivery.
     const std::chrono::seconds min_age(
@@ -97,9 +104,10 @@ void GarbageService::HandleConfirmedRead(const pb::GarbageRequest& request,
                                          raft::CallCallback respond) {
   UpdateReplicatedEnd();
   if (request.has_list_from()) {
-    return SendReply(ReadPage(FindPage(request.list_from(), queue().header().next_sequence()),
-                              kMaxGarbagePageSize),
-                     respond);
+    pb::GarbageReply page = ReadPage(
+        FindPage(request.list_from(), queue().header().next_sequence()), kMaxGarbagePageSize);
+    *page.mutable_timestamps() = queue().header().timestamps();
+    return SendReply(page, respond);
   }
   if (!request.has_read_limit()) return SendReply(DescribeQueue(), respond);
   if (LacksTimeBounds()) return SendReply(MakeNoTimeBoundsReply(), respond);
@@ -229,6 +237,7 @@ pb::GarbageReply GarbageService::DescribeQueue() const {
     reply.set_wall_time_us(context_.node.time.GetWallTime(context_.loop.Now()) / 1us);
   }
   reply.set_is_waiting_for_voter(IsVoterOverdue());
+  reply.set_stores_fences(StoresFences(context_.state));
   reply.set_applied_index(context_.group.GetAppliedIndex());
   reply.set_index_on_all_voters(context_.group.GetIndexOnAllVoters());
   return reply;

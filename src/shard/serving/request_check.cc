@@ -45,11 +45,12 @@ uint32_t GetPermittedExtensions(Operation operation) {
       return kNamePrefixExtension;
     case Operation::kCheckSpace:
     case Operation::kCreate:
+      return kAttributesExtension | kGarbageFenceExtension;
     case Operation::kMkdir:
       return kAttributesExtension;
     case Operation::kUpdate:
       return kAttributesExtension | kAttributeRemovalExtension | kRelocationExtension |
-             kKeptLocationsExtension;
+             kKeptLocationsExtension | kGarbageFenceExtension;
     case Operation::kDelete:
       return kKeptLocationsExtension;
     default:
@@ -92,7 +93,8 @@ Status CheckExtensions(const Principal& principal, const Request& request) {
     return MakeArgumentError("the fields of the extensions {:#x} are malformed", extensions.flags);
   }
   if (extensions.Has(kRelocationExtension) &&
-      (principal.role != Role::kAdmin || extensions.flags != kRelocationExtension || request.size ||
+      (principal.role != Role::kAdmin ||
+       extensions.Has(~(kRelocationExtension | kGarbageFenceExtension)) || request.size ||
        request.mtime_ns || !request.keeps_mtime || !request.if_version ||
        request.locations.empty())) {
     return Status(ErrorCode::kReadOnly,

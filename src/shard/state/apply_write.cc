@@ -52,6 +52,12 @@ std::optional<Conflict> CheckPendingUsage(const ShardState& state, const Request
                            GetRenameGrowth(source.entry.attributes, slot), request.path);
 }
 
+bool HasEndedGarbageFence(const ShardState& state, const Request& request) {
+  return request.extensions.Has(kGarbageFenceExtension) &&
+         !state.name_space.store().garbage_queue().HasSuspensionWithFence(
+             request.extensions.GetField(kGarbageFenceExtension).value());
+}
+
 std::optional<Conflict> CheckOutcome(const ShardState& state, const Request& request,
                                      const WriteOutcome& outcome) {
   if (outcome.kind == WriteOutcome::Kind::kHeld) return FindHoldConflict(*outcome.partition);
@@ -139,11 +145,14 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
     RIDGEWAY_COVER("shard.retry_table_full");
     return {.result = kWaitForSpaceResult};
   }
+  const auto fail_write = [&](ErrorCode error) -> AppliedWrite {
+    return {.result = state.retries.PutRecord(*client, {id.sequence, 0, {.error = error}}).result};
+  };
   if (header.probed_error != ErrorCode::kOk) {
     RIDGEWAY_COVER("shard.rename_fails_without_lock");
-    const WriteResult result{.error = header.probed_error};
-    return {.result = state.retries.PutRecord(*client, {id.sequence, 0, result}).result};
+    return fail_write(header.probed_error);
   }
+  if (HasEndedGarbageFence(state, request)) return fail_write(ErrorCode::kVersionMismatch);
 
   WriteOutcome outcome;
   std::optional<Conflict> conflict = CheckLocks(state, request);

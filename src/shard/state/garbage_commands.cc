@@ -12,7 +12,7 @@ CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& c
       queue.Configure(command.configure());
       break;
     case pb::GarbageCommand::kSuspend:
-      if (queue.Suspend(command.suspend(), command.records_start())) break;
+      if (queue.Suspend(command.suspend(), command.records_start(), command.fence_id())) break;
       return CommandResult::FromError(
           ErrorCode::kNoSpace,
           "the garbage queue has too many suspensions, or the reason is too long");
