@@ -77,7 +77,7 @@ A leader whose group report comes from another history counts too, since two his
 
 The evidence ends by itself: a node's report is erased when it goes down, and a replica with a leader forgets a conflict after 10 s.
 
-Still open, the first and last with an expected failure in `ConflictPlacementTest`: a move that starts before any conflict is reported is not cancelled, a repair can choose a fork's follower that no report names, and a *new* shard can get a follower on a suspect node.
+Three cases that this left open led to [a rule at the receiving node](fork-receives-replicas.md).
 
 ## Referrals led new clients to the fork
 

@@ -20,6 +20,9 @@ sends for this prepare. Without an answer the vote is a conflict, so the client 
 
 **Open.** A directory that enters up to 2 s before the outage has lowered no other allowance, like the creates of that interval. It has an expected failure.
 
+We looked for one rule again, and changed nothing. The rename would have to withdraw all allowances first, as in the last row above, since nobody knows the size of a large directory before it has entered. That gives no
+tighter bound: a healthy quota admits a directory of any size below its limit, so the same creates *before* the same rename reach the same usage. But each such rename would need every shard of the quota to be up.
+
 ## A loop of replacements
 
 **Symptom.** `create a/tmp; rename b/final` across shards got `unavailable` in its 16th round, at a constant usage. The ceiling moved with the file, and the replaced file's stayed on the destination.

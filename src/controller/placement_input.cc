@@ -84,6 +84,8 @@ PlacementInput BuildPlacementInput(const ClusterMap& map, const PlacementSources
         .voters = {voters.begin(), voters.end()},
         .preferred_leader = record.preferred_leader(),
         .stalled_nodes = std::move(diverged_nodes[id])});
+    group.stalled_nodes.insert(group.stalled_nodes.end(), conflicting_nodes.begin(),
+                               conflicting_nodes.end());
     // A replacement that does not end is a stalled move.
     const NodeId incoming = record.observed().replacement().incoming();
     if (std::ranges::count(group.target_voters, incoming) > 0) std::erase(group.voters, incoming);

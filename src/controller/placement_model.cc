@@ -229,7 +229,7 @@ void PlacementModel::AddFollower(Group& group, size_t index_offset) {
   const size_t leader_index =
       absl::c_find(serving_nodes_, &GetNode(group.preferred_leader)) - serving_nodes_.begin();
   const Node* follower = FindDestination(group, kNoNode, leader_index + index_offset);
-  if (follower == nullptr) return;
+  if (follower == nullptr || follower->condition != NodeCondition::kAvailable) return;
   group.target_voters.push_back(follower->id);
   ++nodes_.at(follower->id).replica_count;
 }

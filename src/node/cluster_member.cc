@@ -130,7 +130,8 @@ LocalReplicas::Dependencies ClusterMember::CreateReplicaDependencies() {
               .request_report = [this] { reporter_.ReportSoon(); },
               .record_event = std::bind_front(&EventSender::RecordEvent, &tree_events_),
               .announce_routes = std::bind_front(&RouteAnnouncer::Publish, &announcer_)},
-          .on_group_changed = std::bind_front(&ClusterMember::OnGroupChanged, this)};
+          .on_group_changed = std::bind_front(&ClusterMember::OnGroupChanged, this),
+          .contains_map_of = std::bind_front(&MapRelay::ContainsMapOf, &relay_)};
 }
 
 Status ClusterMember::Start(const ClusterMap& stored_map) {

@@ -52,6 +52,12 @@ bool MayBeForkOf(const ClusterMap& map, GroupId id, const raft::Group& leader) {
   return MayLeadFork(map, report, /*other_report=*/nullptr);
 }
 
+raft::LogPosition GetRecordedPosition(const ClusterMap& map, GroupId id) {
+  const pb::GroupRecord* record = map.FindGroup(id);
+  if (record == nullptr) return {};
+  return {record->observed().term(), record->observed().applied_index()};
+}
+
 }  // namespace
 
 LocalReplicas::LocalReplicas(const NodeRuntime& runtime, NodeId local_node,
@@ -101,6 +107,32 @@ raft::CallHandler* LocalReplicas::FindLeaderHandler(GroupId group) const {
   return member->replica.get();
 }
 
+bool LocalReplicas::HasForkedReplica() const {
+  return absl::c_any_of(members_, [this](const auto& item) {
+    const raft::Group& group = *item.second->group;
+    const raft::LogPosition recorded = GetRecordedPosition(dependencies_.map, item.first);
+    if (recorded.term == 0 || group.GetTerm() <= recorded.term) return false;
+    const std::vector<raft::LogPosition> history = group.GetHistory();
+    return history.back().term > recorded.term && raft::LacksEntry(history, recorded);
+  });
+}
+
+// A fork can also have an earlier term. So has a replaced leader, but only until it times out.
+bool LocalReplicas::IsOutsideMapHistory() const {
+  const auto has_earlier_leader = [this](const auto& item) {
+    const raft::Group& group = *item.second->group;
+    return group.GetLeader() != kNoNode &&
+           group.GetTerm() < GetRecordedPosition(dependencies_.map, item.first).term;
+  };
+  return absl::c_any_of(members_, has_earlier_leader) || HasForkedReplica();
+}
+
+// The operator stops all nodes of a fork at once, so no group of another history may depend on
+// them. The controller gives up the move, as it does for any destination that does not catch up.
+bool LocalReplicas::AcceptsReplicaFrom(NodeId peer) {
+  return dependencies_.contains_map_of(peer) && !IsOutsideMapHistory();
+}
+
 ReplicaMetrics LocalReplicas::GetTotalMetrics() const {
   ReplicaMetrics total = removed_metrics_;
   for (const auto& [id, member] : members_) {
@@ -132,7 +164,7 @@ void LocalReplicas::TransferLeadership(GroupId group, NodeId target) {
 
 void LocalReplicas::BootstrapIfNew(const pb::GroupRecord& record) {
   if (record.id() == kControllerGroup || record.has_observed() ||
-      !absl::c_linear_search(record.target_voters(), local_node_)) {
+      !absl::c_linear_search(record.target_voters(), local_node_) || HasForkedReplica()) {
     return;
   }
   std::vector<NodeId> voters(record.target_voters().begin(), record.target_voters().end());

@@ -31,6 +31,7 @@ class LocalReplicas final : private raft::Host::Handler {
     const ControllerContext& controller_context;
     ReplicaContext replica_context;
     std::function<void(GroupId)> on_group_changed;  // Its leader or its membership.
+    std::function<bool(NodeId)> contains_map_of;    // See MapRelay::ContainsMapOf.
   };
 
   LocalReplicas(const NodeRuntime& runtime, NodeId local_node, Dependencies dependencies);
@@ -50,6 +51,10 @@ class LocalReplicas final : private raft::Host::Handler {
 
   // Null unless the local replica leads.
   raft::CallHandler* FindLeaderHandler(GroupId group) const;
+
+  // True if a replica has committed a later term than the map records for its group, but lacks the
+  // recorded entry. Only a rollback of disks causes that.
+  bool HasForkedReplica() const;
 
   // Summed over all replicas that this process has had.
   ReplicaMetrics GetTotalMetrics() const;
@@ -74,11 +79,13 @@ class LocalReplicas final : private raft::Host::Handler {
 
  private:
   raft::StateMachine& CreateStateMachine(GroupId id, raft::Group& group) override;
+  bool AcceptsReplicaFrom(NodeId peer) override;
   void OnReplicaRemoved(GroupId id) override;
   void OnGroupChanged(GroupId id) override;
   void OnFatalError(const Status& error) override { dependencies_.options.on_fatal_error(error); }
 
   const Member* FindMember(GroupId group) const;
+  bool IsOutsideMapHistory() const;
   SpaceLevel GetSpaceLevel(const raft::Group& group) const;
   void BootstrapIfNew(const pb::GroupRecord& record);
   void ScheduleReconciliation();

@@ -45,6 +45,10 @@ class Host {
     // for as long; its methods may be called only after this call has returned.
     virtual StateMachine& CreateStateMachine(GroupId id, Group& group) = 0;
 
+    // False drops a message of `peer` that would create a replica. The peer repeats it. Must not
+    // change the host or a group.
+    virtual bool AcceptsReplicaFrom(NodeId /*peer*/) { return true; }
+
     // The replica has left its group. The handler destroys the state machine during this call.
     virtual void OnReplicaRemoved(GroupId id) = 0;
 

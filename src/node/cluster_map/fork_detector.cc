@@ -13,7 +13,7 @@ constexpr size_t kMaxAddressCount = 64;
 }  // namespace
 
 void ForkDetector::QueryPeer(const Address& address) {
-  if (queried_addresses_.size() >= kMaxAddressCount || !queried_addresses_.insert(address).second)
+  if (query_replies_.size() >= kMaxAddressCount || !query_replies_.try_emplace(address).second)
     return;
   SendLineage(address, /*is_reply=*/false);
   ScheduleRound();
@@ -25,6 +25,8 @@ void ForkDetector::HandleMessage(std::string_view body) {
   const Result<Address> address = Address::Parse(message.address());
   if (!address.ok()) return;
   if (!message.is_reply()) SendLineage(*address, /*is_reply=*/true);
+  if (const auto reply = query_replies_.find(*address); reply != query_replies_.end())
+    reply->second = message.lineage();
   if (!AreLineagesInConflict(GetLocalLineage(), message.lineage())) {
     conflicts_.erase(*address);
     return;
@@ -33,6 +35,15 @@ void ForkDetector::HandleMessage(std::string_view body) {
   const Result<Address> leader_address = Address::Parse(message.controller_address());
   if (leader_address.ok()) QueryPeer(*leader_address);
   if (callbacks_.is_controller_leader()) ForwardToMembers(message);
+}
+
+std::optional<uint64_t> ForkDetector::FindAgreeingVersion(const Address& address) const {
+  const auto reply = query_replies_.find(address);
+  if (reply == query_replies_.end() || !reply->second ||
+      AreLineagesInConflict(GetLocalLineage(), *reply->second)) {
+    return std::nullopt;
+  }
+  return reply->second->version();
 }
 
 bool ForkDetector::CheckCommittedMap(const ClusterMap& committed_map) {
@@ -105,7 +116,7 @@ void ForkDetector::ScheduleRound() {
 }
 
 void ForkDetector::StartRound() {
-  queried_addresses_.clear();
+  query_replies_.clear();
   std::erase_if(conflicts_, [this](const auto& item) { return item.second.expiry <= loop_.Now(); });
   if (!conflicts_.empty()) callbacks_.reset_controller_leader();
   for (auto& [address, conflict] : conflicts_) {

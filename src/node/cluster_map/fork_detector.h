@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
 
 #include "controller/map_lineage.h"
 #include "node/rpc/peer_messenger.h"
@@ -29,6 +28,10 @@ class ForkDetector {
   // Sends the lineage, which the peer answers with its own. The rate is limited.
   void QueryPeer(const Address& address);
   void HandleMessage(std::string_view body);
+
+  // Returns the version of the peer's map if it has answered QueryPeer within the last second, with
+  // a lineage that agrees with the present local one.
+  std::optional<uint64_t> FindAgreeingVersion(const Address& address) const;
 
   // On the controller's leader. Returns false if `committed_map` and the node's copy are from
   // different histories. The node then counts as part of the first.
@@ -60,7 +63,7 @@ class ForkDetector {
   const Callbacks callbacks_;
   std::optional<pb::MapLineage> committed_lineage_;  // While CheckCommittedMap fails.
   std::map<Address, Conflict> conflicts_;
-  std::set<Address> queried_addresses_;  // In this round.
+  std::map<Address, std::optional<pb::MapLineage>> query_replies_;  // Of this round's queries.
   Timer round_timer_{loop_};
 };
 

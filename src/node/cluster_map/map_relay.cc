@@ -94,6 +94,17 @@ void MapRelay::QueryLineage(NodeId peer) {
   if (const auto address = messenger_.FindAddress(peer)) fork_detector_.QueryPeer(*address);
 }
 
+bool MapRelay::ContainsMapOf(NodeId peer) {
+  if (GetTerm() == 0) return true;
+  const std::optional<Address> address = messenger_.FindAddress(peer);
+  if (!address) return false;
+  fork_detector_.QueryPeer(*address);
+  const std::optional<uint64_t> version = fork_detector_.FindAgreeingVersion(*address);
+  if (!version) return false;
+  ExpectVersion(*version, peer);
+  return *version <= GetVersion();
+}
+
 void MapRelay::HandleUpdate(NodeId sender, const pb::MapUpdate& update) {
   if (DetectConflict(sender, update.version(), update.term())) return;
   const uint64_t previous_version = GetVersion();

@@ -38,6 +38,10 @@ class MapRelay {
   bool DetectConflict(NodeId sender, uint64_t version, uint64_t term);
   void QueryLineage(NodeId peer);
 
+  // True if the copy continues the map that `peer` had within the last second, or has no lineage.
+  // Otherwise it starts the query or the fetch that can make a later call succeed.
+  bool ContainsMapOf(NodeId peer);
+
   void FetchFrom(const Address& address);
 
   // For a node that cannot find the controller: asks some seeds, and a random node of the map. In a

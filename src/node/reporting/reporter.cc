@@ -170,6 +170,8 @@ pb::NodeReport Reporter::CreateReport() {
     AddReplicaProblems(status, report);
     AddTermStart(dependencies_.map, status, report);
   }
+  if (dependencies_.replicas.HasForkedReplica())
+    report.mutable_replica_problems()->add_conflicting_peers(local_node_);
   report.set_map_version(dependencies_.map.version());
   for (const std::string& address :
        dependencies_.map_relay.fork_detector().ListConflictingAddresses()) {

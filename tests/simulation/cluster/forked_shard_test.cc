@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "simulation/cluster/cluster_fixture.h"
+#include "simulation/cluster/forced_learner.h"
 
 namespace ridgeway::simulation {
 namespace {
@@ -148,13 +149,6 @@ class ForkedShardCallTest : public ForkedShardTest {
     return Await([&](auto done) { client.Rename(source, destination, {}, done); });
   }
 
-  std::optional<ShardId> FindShardLedOnForkNode() {
-    for (ShardId shard = kFirstShard; shard <= 9; ++shard) {
-      if (shard != forked_shard_ && images_.contains(GetLeaderIndex(shard))) return shard;
-    }
-    return std::nullopt;
-  }
-
   ShardId forked_shard_ = 0;
   std::map<size_t, DiskImage> images_;
   std::vector<Address> intact_addresses_;
@@ -181,25 +175,31 @@ TEST_P(ForkedShardCallTest, ForkMigratesNothingToAnotherShard) {
   EXPECT_EQ(Lookup("/forked/earlier"), ErrorCode::kNotFound);
 }
 
-TEST_P(ForkedShardCallTest, ShardOnANodeOfTheForkRenamesIntoTheIntactHistory) {
+TEST_P(ForkedShardCallTest, RenameWhoseCallReachesTheForkEndsInTheIntactHistory) {
   EndPartition();
-  simulator_.RunFor(60s);
-  const std::optional<ShardId> source_shard = FindShardLedOnForkNode();
-  ASSERT_TRUE(source_shard.has_value());
-  MkdirOnShard("/intact/source", *source_shard);
+  LocalReplicas& fork_replicas = cluster_->FindMember(images_.begin()->first)->replicas();
+  const uint64_t initial_count = GetCoverageCounts().at("fork.callee_of_other_history");
   const std::vector<std::string> names = {"a", "b", "c", "d"};
   for (const std::string& name : names) {
-    ASSERT_EQ(Create("/intact/source/" + name), ErrorCode::kOk);
-    // An election of the fork tells the node's calls the same.
-    ClusterMember& member = *cluster_->FindMember(GetLeaderIndex(*source_shard));
-    const NodeId fork_leader = member.replicas().FindLeader(forked_shard_).value_or(kNoNode);
+    ASSERT_EQ(Create("/intact/" + name), ErrorCode::kOk);
+    // An election of the fork does the same on a node that is still a voter of an intact shard.
+    ClusterMember& member = *cluster_->FindMember(GetLeaderIndex(forked_shard_ % 9 + 1));
+    const NodeId fork_leader = fork_replicas.FindLeader(forked_shard_).value_or(kNoNode);
     ASSERT_TRUE(images_.contains(GetIndex(fork_leader)));
     dynamic_cast<CallClient&>(member.caller()).SetLeader(forked_shard_, fork_leader);
-    ASSERT_EQ(Rename(*client_, "/intact/source/" + name, "/forked/" + name), ErrorCode::kOk);
+    ASSERT_EQ(Rename(*client_, "/intact/" + name, "/forked/" + name), ErrorCode::kOk);
   }
+  EXPECT_GT(GetCoverageCounts().at("fork.callee_of_other_history"), initial_count);
   StopFork();
   for (const std::string& name : names)
     EXPECT_EQ(Lookup("/forked/" + name), ErrorCode::kOk) << name;
+}
+
+TEST_P(ForkedShardCallTest, NodesOfTheForkRefuseTheReplicasOfMovesInProgress) {
+  EndPartition();
+  for (const auto& [index, image] : images_)
+    EXPECT_FALSE(AcceptsNewReplica(simulator_, *cluster_, index)) << index;
+  EXPECT_TRUE(AcceptsNewReplica(simulator_, *cluster_, GetLeaderIndex(kControllerGroup)));
 }
 
 TEST_P(ForkedShardCallTest, NoNodeDeliversALocationThatOnlyTheForkHasFreed) {

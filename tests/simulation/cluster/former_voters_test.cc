@@ -1,6 +1,7 @@
 // All voters of an earlier membership return with their disks from that time.
 
 #include "simulation/cluster/cluster_fixture.h"
+#include "simulation/cluster/forced_learner.h"
 
 namespace ridgeway::simulation {
 namespace {
@@ -206,6 +207,16 @@ class ForkedClusterTest : public FormerVotersTest {
 TEST_P(ForkedClusterTest, EachNodeReportsTheFork) {
   CreateFork(3, 3);
   ExpectReportedAndIsolatedFork();
+}
+
+TEST_P(ForkedClusterTest, NodesOfTheForkRefuseTheReplicasOfMovesInProgress) {
+  CreateFork(3, 4);
+  simulator_.GetNetwork().Heal();
+  for (const size_t index : {0, 1, 2})
+    EXPECT_FALSE(AcceptsNewReplica(simulator_, *cluster_, index)) << index;
+  size_t intact_index = 3;  // One without the last shard, which the fork does not know.
+  while (cluster_->FindMember(intact_index)->replicas().FindReplica(7) != nullptr) ++intact_index;
+  EXPECT_TRUE(AcceptsNewReplica(simulator_, *cluster_, intact_index));
 }
 
 // Both histories start a term at the version of the backup.

@@ -1,7 +1,6 @@
 #include "controller/placement_input.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace ridgeway {
 namespace {
@@ -119,18 +118,17 @@ TEST_F(ConflictPlacementTest, RepairUsesOnlyNodesWithoutAConflict) {
   EXPECT_THAT(PlanDestinations(), testing::ElementsAre(5));
 }
 
-TEST_F(ConflictPlacementTest, KnownIssueMoveThatPrecedesTheConflictIsNotRedirected) {
+TEST_F(ConflictPlacementTest, MoveThatPrecedesTheConflictIsRedirected) {
   pb::MapDelta delta;
   delta.set_version(2);
   pb::GroupRecord& group = *delta.add_changes()->mutable_group() = *map_.FindGroup(3);
   group.set_target_voters(2, 4);
   map_.ApplyDelta(delta);
   report_.mutable_replica_problems()->add_conflicting_peers(4);
-  const std::set<NodeId> destinations = PlanDestinations();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(destinations, testing::ElementsAre(5)), "destinations");
+  EXPECT_THAT(PlanDestinations(), testing::ElementsAre(5));
 }
 
-TEST_F(ConflictPlacementTest, KnownIssueNewShardUsesAConflictingNodeForItsFailureDomain) {
+TEST_F(ConflictPlacementTest, NewShardWaitsIfItNeedsTheFailureDomainOfAConflictingNode) {
   pb::MapDelta delta;
   delta.set_version(2);
   for (const NodeId id : {3, 5, 6}) {
@@ -141,8 +139,7 @@ TEST_F(ConflictPlacementTest, KnownIssueNewShardUsesAConflictingNodeForItsFailur
   }
   map_.ApplyDelta(delta);
   report_.mutable_replica_problems()->add_conflicting_peers(4);
-  const std::set<NodeId> destinations = PlanDestinations();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(destinations.contains(4)), "destinations");
+  EXPECT_FALSE(PlanDestinations().contains(4));
 }
 
 }  // namespace
