@@ -8,6 +8,7 @@
 #include "client/client_core.h"
 #include "native/attributes.h"
 #include "native/backend.h"
+#include "native/changes.h"
 #include "native/config.h"
 #include "native/conversion.h"
 #include "native/descriptions.h"
@@ -376,6 +377,7 @@ PYBIND11_MODULE(_native, module) {
   BindBlockingBackend(module);
   BindAsyncBackend(module);
   BindScan(module);
+  BindChanges(module);
   BindDescriptions(module);
 }
 

@@ -7,14 +7,18 @@
 
 from ridgeway._async_client import AsyncClient
 from ridgeway._client import Client
-from ridgeway._errors import OutcomeUnknownError, UnavailableError, VersionMismatchError
+from ridgeway._errors import (CursorExpiredError, OutcomeUnknownError, UnavailableError,
+                              VersionMismatchError)
 from ridgeway._native import Entry, __version__
-from ridgeway._types import (DiskUsage, GarbageBatch, Layout, Location, Page, Quota, Statistics,
-                             TrashedTree)
+from ridgeway._types import (Change, ChangeBatch, DiskUsage, GarbageBatch, Layout, Location, Page,
+                             Quota, Statistics, TrashedTree)
 
 __all__ = [
     "AsyncClient",
+    "Change",
+    "ChangeBatch",
     "Client",
+    "CursorExpiredError",
     "DiskUsage",
     "Entry",
     "GarbageBatch",

@@ -13,9 +13,10 @@ from ridgeway import _native
 from ridgeway._base_client import BaseClient
 from ridgeway._native import AsyncBackend, Entry
 from ridgeway._scans import AsyncScanIterator
-from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, LayoutArgument, Locations,
-                             NewFile, Page, Part, Path, Quota, Statistics, TrashedTree,
+from ridgeway._types import (ChangeBatch, DiskUsage, FileUpdate, GarbageBatch, LayoutArgument,
+                             Locations, NewFile, Page, Part, Path, Quota, Statistics, TrashedTree,
                              UserAttributes)
+from ridgeway._watches import AsyncWatch
 
 
 class _Connection:
@@ -212,6 +213,19 @@ class AsyncClient(BaseClient[_Connection]):
 
     async def acknowledge_garbage(self, batch: GarbageBatch) -> None:
         await self._run_operation(AsyncBackend.acknowledge_garbage, batch.receipt)
+
+    async def get_change_cursor(self) -> bytes:
+        return await self._run_operation(_native.get_change_cursor)
+
+    async def read_changes(self, cursor: bytes | str, path: Path = "/", timeout: float = 5.0,
+                           limit: int = 10_000) -> ChangeBatch:
+        return await self._run_operation(_native.read_changes, cursor, path, timeout, limit)
+
+    def watch_directory(self, path: Path, interval_s: float = 1.0,
+                        timeout: float | None = None) -> AsyncWatch:
+        """Await the result to take the first listing before the iteration starts."""
+        return AsyncWatch(lambda cursor: self._run_operation(_native.watch_directory, path, cursor,
+                                                             interval_s, timeout))
 
     async def get_statistics(self) -> Statistics:
         return await self._run_operation(AsyncBackend.get_statistics)

@@ -10,9 +10,10 @@ from ridgeway import _native
 from ridgeway._base_client import BaseClient
 from ridgeway._native import Entry
 from ridgeway._scans import ScanIterator
-from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, LayoutArgument, Locations,
-                             NewFile, Page, Part, Path, Quota, Statistics, TrashedTree,
-                             UserAttributes)
+from ridgeway._types import (Change, ChangeBatch, DiskUsage, FileUpdate, GarbageBatch,
+                             LayoutArgument, Locations, NewFile, Page, Part, Path, Quota,
+                             Statistics, TrashedTree, UserAttributes)
+from ridgeway._watches import Watch
 
 
 class Client(BaseClient[_native.BlockingBackend]):
@@ -200,6 +201,27 @@ class Client(BaseClient[_native.BlockingBackend]):
     def acknowledge_garbage(self, batch: GarbageBatch) -> None:
         """Removes the locations of `batch` from the garbage queue. Safe to repeat."""
         self._get_connection().acknowledge_garbage(batch.receipt)
+
+    def get_change_cursor(self) -> bytes:
+        """Returns the present position of the change feed. Needs the admin role."""
+        return _native.get_change_cursor(self._get_connection())
+
+    def read_changes(self, cursor: bytes | str, path: Path = "/", timeout: float = 5.0,
+                     limit: int = 10_000) -> ChangeBatch:
+        """Returns up to `limit` changes after `cursor` that concern `path`. Needs the admin role.
+
+        Waits `timeout` seconds for the first. Raises CursorExpiredError if any would be missing.
+        """
+        return _native.read_changes(self._get_connection(), cursor, path, timeout, limit)
+
+    def watch_directory(self, path: Path, interval_s: float = 1.0,
+                        timeout: float | None = None) -> Iterator[Change]:
+        """Lists a directory of up to 1,000 children now, and yields how later listings differ.
+
+        The iteration ends when it has waited `timeout` seconds for a change.
+        """
+        return Watch(lambda cursor: _native.watch_directory(self._get_connection(), path, cursor,
+                                                            interval_s, timeout))
 
     def get_statistics(self) -> Statistics:
         """Returns the counts of requests, retries and redirects."""

@@ -17,6 +17,10 @@ class OutcomeUnknownError(OSError):
     """The timeout passed while a write was in doubt. It may have been applied, or still be."""
 
 
+class CursorExpiredError(OSError):
+    """The change feed no longer has all changes after the cursor. Start again from a backup."""
+
+
 # OSError itself chooses the built-in subclass for an error number.
 _ERRORS: dict[str, tuple[type[OSError], int]] = {
     "not_found": (OSError, errno.ENOENT),
@@ -32,6 +36,7 @@ _ERRORS: dict[str, tuple[type[OSError], int]] = {
     "read_only": (OSError, errno.EROFS),
     "link_loop": (OSError, errno.ELOOP),
     "version_mismatch": (VersionMismatchError, errno.ESTALE),
+    "cursor_expired": (CursorExpiredError, errno.ENODATA),
     "unavailable": (UnavailableError, errno.EAGAIN),
     "outcome_unknown": (OutcomeUnknownError, errno.ETIMEDOUT),
 }

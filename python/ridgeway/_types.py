@@ -50,6 +50,24 @@ class GarbageBatch(NamedTuple):
     receipt: bytes
 
 
+class Change(NamedTuple):
+    """One write that has changed the namespace. The paths are bytes if the call's `path` was."""
+
+    kind: Literal["create", "mkdir", "update", "delete", "rmdir", "rename", "remove_tree"]
+    path: Any
+    destination: Any  # None except for "rename".
+    entry: "Entry"  # After the write, or the one that it removed.
+    credential: Optional[str]  # None for a purge by the cluster itself, and in a watch.
+    time_ns: Optional[int]  # Likewise. By the cluster's clock, for information only.
+
+
+class ChangeBatch(NamedTuple):
+    """Any client of the cluster can continue from `cursor`, which is ASCII."""
+
+    changes: list[Change]
+    cursor: bytes
+
+
 class DiskUsage(NamedTuple):
     """Everything below a directory, without the directory itself."""
 

@@ -13,6 +13,14 @@ constexpr uint64_t GetRequestQueueBytes(uint64_t limit_bytes) {
   return std::clamp(limit_bytes / 256, kMaxRequestQueueBytes / 16, kMaxRequestQueueBytes);
 }
 
+inline constexpr uint64_t kMaxChangeBufferBytes = 64 << 20;
+
+// The size of each replica's buffer for the change feed, likewise.
+constexpr uint64_t GetChangeBufferBytes(uint64_t limit_bytes) {
+  if (limit_bytes == 0) return kMaxChangeBufferBytes;
+  return std::clamp(limit_bytes / 128, kMaxChangeBufferBytes / 64, kMaxChangeBufferBytes);
+}
+
 // The bytes that may still be added to a node, or to every replica of a shard.
 struct MemoryBudget {
   static constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 56;

@@ -212,6 +212,23 @@ Status Client::AcknowledgeGarbage(const GarbageBatch& batch) {
       [&](AsyncClient& client, const auto& done) { client.AcknowledgeGarbage(batch, done); });
 }
 
+Result<std::string> Client::GetChangeCursor() {
+  return driver_->Await<Result<std::string>>(
+      [&](AsyncClient& client, const auto& done) { client.GetChangeCursor(done); });
+}
+
+Result<ChangeBatch> Client::ReadChanges(std::string_view cursor,
+                                        const ReadChangesOptions& options) {
+  return driver_->Await<Result<ChangeBatch>>(
+      [&](AsyncClient& client, const auto& done) { client.ReadChanges(cursor, options, done); });
+}
+
+Result<ChangeBatch> Client::WatchDirectory(std::string_view path, WatchOptions options) {
+  return driver_->Await<Result<ChangeBatch>>([&](AsyncClient& client, const auto& done) {
+    client.WatchDirectory(path, std::move(options), done);
+  });
+}
+
 ClientStatistics Client::GetStatistics() {
   ClientStatistics statistics;
   driver_->RunExclusively([&](AsyncClient& client) { statistics = client.GetStatistics(); });

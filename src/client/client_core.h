@@ -12,6 +12,8 @@
 
 namespace ridgeway {
 
+class ChangeReader;
+
 // The state that the operations of one AsyncClient share, and the steps that they have in common.
 class ClientCore {
  public:
@@ -30,6 +32,8 @@ class ClientCore {
   // Unless it is empty, later writes that add locations carry it. See kGarbageFenceExtension.
   const std::string& garbage_fence() const { return garbage_fence_; }
   void set_garbage_fence(std::string fence) { garbage_fence_ = std::move(fence); }
+
+  std::vector<std::shared_ptr<ChangeReader>>& change_readers() { return change_readers_; }
 
   // The number of write batches, or of lookup batches, that have not ended.
   size_t& GetBatchCount(bool is_write) {
@@ -82,6 +86,7 @@ class ClientCore {
   Dispatcher dispatcher_;
   std::string garbage_fence_;
   ClusterPropertyCache cluster_properties_{dispatcher_};
+  std::vector<std::shared_ptr<ChangeReader>> change_readers_;
   CallbackGuard guard_;
 };
 

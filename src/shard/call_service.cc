@@ -9,6 +9,7 @@
 #include "shard/coordination/status_resolver.h"
 #include "shard/known_shards.h"
 #include "shard/migration/hint_updater.h"
+#include "shard/state/change_recording.h"
 #include "shard/state/redirect.h"
 #include "shard/trash/purge.h"
 
@@ -214,6 +215,7 @@ pb::ShardReply CallService::AnswerRead(const pb::ShardRequest& request) const {
   if (const pb::Intent* lock =
           state.intents.FindConflict(request.probe_prefix(), LockScope::kPath, {})) {
     reply.set_id(lock->id());
+    if (IsRootPath(request.probe_prefix())) DescribeChangePosition(state, reply);
   }
   return reply;
 }
@@ -312,6 +314,8 @@ void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,
                                      ShardReplyCallback respond) {
   if (request.has_migrate()) return Migrate(request.migrate(), request.stamp(), std::move(respond));
   if (request.has_begin_cut()) return BeginCut(request.begin_cut(), std::move(respond));
+  if (request.has_raise_change_feed_epoch())
+    return RaiseChangeFeedEpoch(request.raise_change_feed_epoch(), std::move(respond));
   pb::ShardCommand command;
   *command.mutable_stamp() = request.stamp();
   if (request.has_merge()) {
@@ -338,6 +342,20 @@ void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,
   commands_.Run(command, [respond = std::move(respond)](const pb::ShardReply& result) mutable {
     respond(ToAdminReply(result));
   });
+}
+
+void CallService::RaiseChangeFeedEpoch(uint64_t epoch, ShardReplyCallback respond) {
+  // The cluster's version has risen, or the command would not have sent the request.
+  if (context_.state.feature_version < kChangeFeedFeatureVersion)
+    return respond(MakeAdminError(ErrorCode::kUnavailable, "its feature version has yet to rise"));
+  pb::ShardCommand command;
+  command.set_raise_change_feed_epoch(epoch);
+  commands_.Run(command,
+                [this, respond = std::move(respond)](const pb::ShardReply& result) mutable {
+                  pb::ShardReply reply = ToAdminReply(result);
+                  reply.mutable_admin()->set_change_feed_epoch(context_.state.changes.epoch());
+                  respond(reply);
+                });
 }
 
 void CallService::Migrate(const pb::MigrateRequest& request, const pb::ChangeStamp& stamp,

@@ -42,6 +42,7 @@ class CallService {
   void RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool needs_admission,
                     ShardReplyCallback respond);
   void HandleAdminCommand(const pb::ShardAdminRequest& request, ShardReplyCallback respond);
+  void RaiseChangeFeedEpoch(uint64_t epoch, ShardReplyCallback respond);
   void Migrate(const pb::MigrateRequest& request, const pb::ChangeStamp& stamp,
                ShardReplyCallback respond);
   void BeginCut(const pb::BeginCutRequest& request, ShardReplyCallback respond);

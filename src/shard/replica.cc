@@ -89,7 +89,9 @@ struct Replica::Components {
         watermark_clock(context),
         load(context),
         cuts(node.loop),
-        compactor(node.loop, state.name_space.store()) {}
+        compactor(node.loop, state.name_space.store()) {
+    state.changes.set_capacity_bytes(node.change_buffer_bytes);
+  }
 
   void ProposeResolve(pb::Resolve resolve) {
     if (!leader || state.intents.FindByTransaction(resolve.transaction()).empty()) return;
@@ -120,10 +122,10 @@ struct Replica::Components {
   }
 
   void ApplyClientWrite(const WriteBatchReader::Write& write, const WriteBatchHeader& header) {
-    const auto& [request, encoded, slot, destination] = write;
+    const auto& [request, encoded, slot, destination, credential] = write;
     ++metrics.applied_write_count;
     const uint64_t first_sequence = GetGarbageHeader().next_sequence();
-    const AppliedWrite applied = ApplyWrite(state, request, header, &slot, destination);
+    const AppliedWrite applied = ApplyWrite(state, request, header, &slot, destination, credential);
     if (GetGarbageHeader().next_sequence() != first_sequence && applied.partition != nullptr &&
         applied.partition->quota) {
       state.garbage_attribution.AddRelease(applied.partition->directory_id, first_sequence,
@@ -188,7 +190,8 @@ struct Replica::Components {
       const auto record = state.transactions.find(command.decide().number());
       if (record != state.transactions.end()) load.ObserveMigration(record->second.migration());
     }
-    if (command.prepare().subtree().action() == pb::SubtreeIntent::PIN) {
+    if (const pb::SubtreeIntent& subtree = command.prepare().subtree();
+        subtree.action() == pb::SubtreeIntent::PIN && !subtree.keeps_no_image()) {
       const bool is_pinned = state.last_intent_id != last_intent_id;
       if (is_pinned) cuts.Pin(state.last_intent_id, state);
       cuts.RecordPinResult(index, is_pinned ? state.last_intent_id : 0);

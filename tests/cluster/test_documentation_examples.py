@@ -107,6 +107,15 @@ def test_datasets_page(cluster):
     assert run_code([sys.executable, "-c", code], cluster, cluster.directory).count("part-0") == 1
 
 
+def test_changes_page(cluster):
+    page = Page("docs/changes.md")
+    assert '"kind": "mkdir", "path": "/announced"' in run_shell(page.get_code("sh"), cluster)
+    feed_code, watch_code = page.get_code("python")
+    assert "create /announced/f 5" in run_code([sys.executable, "-c", feed_code], cluster,
+                                               cluster.directory)
+    run_code([sys.executable, "-c", watch_code], cluster, cluster.directory)
+
+
 def test_command_line_page(cluster):
     create_dataset(cluster)
     page = Page("docs/command-line.md")

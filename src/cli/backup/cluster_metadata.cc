@@ -66,6 +66,7 @@ pb::BackupMetadata CollectClusterMetadata(const pb::SecurityState& security, Clu
     if (shard.is_skipped) metadata.add_skipped_shards(shard.id);
   }
   *metadata.mutable_security() = security;
+  metadata.set_change_cursor(cut.pinned().change_cursor);
   return metadata;
 }
 

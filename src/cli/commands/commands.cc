@@ -7,8 +7,8 @@ Program DescribeRidgewayProgram() {
           "Ridgeway: a replicated metadata service.",
           {AddEntryCommands, AddScanCommands, AddDiskUsageCommand, AddImportCommand,
            AddBackupCommands, AddTrashCommands, AddGarbageCommands, AddQuotaCommands,
-           AddSealCommands, AddMountCommand, AddStatusCommand, AddTopCommand, AddAdminCommands,
-           AddCredentialCommands, AddDeploymentCommands}};
+           AddSealCommands, AddChangeCommands, AddMountCommand, AddStatusCommand, AddTopCommand,
+           AddAdminCommands, AddCredentialCommands, AddDeploymentCommands}};
 }
 
 }  // namespace ridgeway

@@ -16,6 +16,7 @@ void AddGarbageCommands(Command& root);     // garbage
 void AddTrashCommands(Command& root);       // trash
 void AddQuotaCommands(Command& root);       // quota
 void AddSealCommands(Command& root);        // seal
+void AddChangeCommands(Command& root);      // changes
 void AddMountCommand(Command& root);        // mount
 void AddStatusCommand(Command& root);       // status
 void AddTopCommand(Command& root);          // top

@@ -8,6 +8,7 @@
 #include "client/blocking_driver.h"
 #include "client/client_core.h"
 #include "client/control.h"
+#include "protocol/change_cursor.h"
 #include "shard/cut/scan_cuts.h"
 
 namespace ridgeway {
@@ -104,7 +105,10 @@ Result<PinnedCut> TryPinCut(Session& session, const ShardFilter& is_selected, si
   for (int index = 0; index < result.cut_ids_size(); ++index) {
     cut_ids[pinned_shards[index]] = result.cut_ids(index);
   }
-  return LocateCut(status, cut_ids);
+  PinnedCut cut = LocateCut(status, cut_ids);
+  if (const auto cursor = CompleteChangeCursor(result.change_cursor(), cut.cluster_id); cursor.ok())
+    cut.change_cursor = FormatChangeCursor(*cursor);
+  return cut;
 }
 
 }  // namespace

@@ -44,6 +44,9 @@ class ControlCaller {
   // A request that follows at once starts at none of `nodes`, if another node is known.
   void AvoidNodes(std::span<const Address> nodes);
 
+  // A request that follows at once starts at `node`, if that is known.
+  void PreferNode(const Address& node);
+
   // Describes the last failed attempt. Empty after an answer.
   const std::string& GetLastFailure() const { return last_failure_; }
 
@@ -90,7 +93,6 @@ class ControlCaller {
   void RetryAtNextNode(uint64_t request_id);
   // Sends the next phase of a request to the node that has answered the previous one.
   void StartNextPhase(uint64_t request_id);
-  void PreferNode(const Address& node);
   void AddSeeds(const std::vector<Address>& addresses);
   void ScheduleAttempt(uint64_t request_id, Duration delay);
   void BackOff(uint64_t request_id);

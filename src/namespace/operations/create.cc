@@ -41,9 +41,13 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
   name_space_.PutEntry(partition, source_.key, source_.entry);
 
   // The client knows these, so the retry table need not keep them.
-  attributes.locations.clear();
-  if (!is_mkdir) attributes.attribute_block.clear();
-  return Finish(ErrorCode::kOk, &attributes);
+  if (is_mkdir) return Finish(ErrorCode::kOk, &attributes);
+  const Entry result{.id = attributes.id,
+                     .type = attributes.type,
+                     .size = size,
+                     .mtime_ns = attributes.mtime_ns,
+                     .version = attributes.version};
+  return Finish(ErrorCode::kOk, &result);
 }
 
 }  // namespace ridgeway

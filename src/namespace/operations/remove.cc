@@ -35,6 +35,7 @@ pb::SourceIntent WriteExecutor::MakeSourceIntent(const Request& request) {
   intent.set_trash_path(
       FormatTrashPath(id, record.credential(),
                       record.original_path().empty() ? request.path : record.original_path()));
+  trash_path_ = intent.trash_path();
   intent.set_removed_at_ns(record.removed_at_ns());
   return intent;
 }

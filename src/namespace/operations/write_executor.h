@@ -51,12 +51,15 @@ class WriteExecutor {
   WriteOutcome Execute(const Request& request, const WriteEnvironment& environment,
                        const EntrySlot* resolved = nullptr);
 
-  // The entry at the path of the last write, if its outcome was kNeedsTransaction. After an update
-  // or a change of a seal, it has the state that the transaction will store.
+  // The entry at the path of the last write, if that has succeeded or needs a transaction. After a
+  // create, an update or a change of a seal, it has the new state.
   const EntrySlot& source() const { return source_; }
 
   // The intent on the source of that write, which is `request`.
   pb::SourceIntent MakeSourceIntent(const Request& request);
+
+  // The destination of the last removal that has moved to the trash, or has made its intent.
+  const std::string& trash_path() const { return trash_path_; }
 
  private:
   WriteOutcome ExecuteOnRoot(const Request& request) const;
@@ -96,6 +99,7 @@ class WriteExecutor {
   EntrySlot destination_;
   bool is_legacy_ = false;  // Of the current write.
   std::string result_entry_;
+  std::string trash_path_;
 };
 
 // Requires a request that CheckRequest has accepted.

@@ -6,6 +6,7 @@
 #include "base/path.h"
 #include "controller/cluster_map.h"
 #include "controller/partition_executor.h"
+#include "protocol/change_record.h"
 #include "ridgeway/entry.h"
 
 namespace ridgeway {
@@ -83,6 +84,12 @@ std::optional<pb::Event> MakeRelayEvent(const pb::RelayRequest& relay) {
   // The many repairs of a recovery follow its "group_recovered".
   if (request.has_describe() || request.has_list_quotas_after() || request.has_repair())
     return std::nullopt;
+  if (request.has_raise_change_feed_epoch()) {
+    // The command sends it to every shard, and reads their epochs with 0.
+    const uint64_t epoch = request.raise_change_feed_epoch();
+    if (epoch == 0 || relay.shard() != kFirstShard) return std::nullopt;
+    return MakeEvent("changes", IsEnabledEpoch(epoch) ? "enabled" : "disabled");
+  }
   if (request.has_begin_cut()) return MakeEvent("cut", "for a backup, a restore or a check");
   return MakeEvent(
       "shard_command",

@@ -95,7 +95,11 @@ auto WrapReply(Reply* (pb::ControlReply::*get_field)(), Callback done) {
 }  // namespace
 
 ControlService::ControlService(EventLoop& loop, const Dependencies& dependencies)
-    : loop_(loop), dependencies_(dependencies), queries_(loop, kQueryInterval) {}
+    : loop_(loop),
+      dependencies_(dependencies),
+      queries_(loop, kQueryInterval),
+      change_feed_(loop, {dependencies.copy, dependencies.executor, dependencies.replicas,
+                          dependencies.cluster_id}) {}
 
 void ControlService::HandleFrame(const ClientOrigin& origin, std::string_view frame) {
   ByteReader reader(frame);
@@ -150,7 +154,7 @@ void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request
       request.has_quota()
           ? FindQuotaShard(dependencies_.copy,
                            IsCanonicalPath(request.quota().path()) ? request.quota().path() : "/")
-          : request.relay().shard();
+          : std::max(request.relay().shard(), request.read_changes().shard());
   const size_t shard_request_count =
       shard == 0 ? 0 : std::ranges::count_if(active_requests_, [shard](const auto& active) {
         return active.second == shard;
@@ -241,6 +245,10 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
     case pb::ControlRequest::kBeginScan:
       return ScanGateway{loop_, dependencies_.copy, dependencies_.executor}.BeginScan(
           request.begin_scan(), request.credential(), timeout, std::move(done));
+    case pb::ControlRequest::kGetChangeCursor:
+      return change_feed_.GetCursor(timeout, std::move(done));
+    case pb::ControlRequest::kReadChanges:
+      return change_feed_.ReadChanges(request.read_changes(), timeout, std::move(done));
     case pb::ControlRequest::kCut:
       return ReadCut(request.cut(), std::move(done));
     case pb::ControlRequest::kScrub:

@@ -9,6 +9,7 @@
 #include "controller/partition_executor.h"
 #include "node/cluster_map/map_copy.h"
 #include "node/cluster_map/map_relay.h"
+#include "node/control/change_feed_service.h"
 #include "node/control/group_reformer.h"
 #include "node/local_replicas.h"
 #include "node/reporting/event_sender.h"
@@ -70,6 +71,7 @@ class ControlService {
   EventLoop& loop_;
   const Dependencies dependencies_;
   PacedQueue queries_;
+  ChangeFeedService change_feed_;
   // By connection and request id: the one shard that it waits for, or 0.
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, ShardId> active_requests_;
   uint64_t route_query_count_ = 0;

@@ -59,6 +59,7 @@ pb::ShardRequest Migration::MakeImportRequest(const Partition& partition) const 
   request.set_entry_bytes(context_.estimate_partition_bytes(partition));
   pb::ImportIntent& staged = *request.mutable_command()->mutable_prepare()->mutable_staged();
   staged.set_merges_into_parent(partition.created_by_rename);
+  staged.set_change_feed_epoch(context_.state.changes.epoch());
   const GarbageQueue& queue = context_.state.name_space.store().garbage_queue();
   for (const std::string& reason : queue.header().suspensions()) {
     if (reason == kRecoverySuspension) staged.set_has_recovery_suspension(true);

@@ -121,6 +121,9 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
     case pb::ShardCommand::kRaiseFeatureVersion:
       state.feature_version = std::max(state.feature_version, command.raise_feature_version());
       break;
+    case pb::ShardCommand::kRaiseChangeFeedEpoch:
+      state.changes.RaiseEpoch(command.raise_change_feed_epoch());
+      break;
     case pb::ShardCommand::kAddTrashTimestamp:
       state.name_space.AddTrashTimestamp(command.add_trash_timestamp().end_sequence(),
                                          command.add_trash_timestamp().wall_time_us());

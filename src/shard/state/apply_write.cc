@@ -5,6 +5,7 @@
 #include "namespace/quota.h"
 #include "namespace/trash.h"
 #include "shard/state/apply_command.h"
+#include "shard/state/change_recording.h"
 #include "shard/state/quota_ceiling.h"
 
 namespace ridgeway {
@@ -71,17 +72,20 @@ std::optional<Conflict> CheckOutcome(const ShardState& state, const Request& req
   return ImportConflict{import->id()};
 }
 
-pb::Transaction& BeginWithSourceIntent(ShardState& state, const Request& request) {
+pb::Transaction& BeginWithSourceIntent(ShardState& state, const Request& request,
+                                       const ChangeOrigin& origin) {
   pb::Transaction& transaction = state.BeginTransaction(request.write_id.issued_at_us);
   pb::Intent intent;
   *intent.mutable_transaction() = transaction.id();
   *intent.mutable_source() = state.executor.MakeSourceIntent(request);
   state.AddIntent(std::move(intent));
+  if (state.changes.is_enabled()) transaction.set_change(EncodeChange(state, request, origin));
   return transaction;
 }
 
-uint64_t BeginWriteTransaction(ShardState& state, const Request& request) {
-  pb::Transaction& transaction = BeginWithSourceIntent(state, request);
+uint64_t BeginWriteTransaction(ShardState& state, const Request& request,
+                               const ChangeOrigin& origin) {
+  pb::Transaction& transaction = BeginWithSourceIntent(state, request, origin);
   transaction.mutable_write()->set_client_high(request.write_id.client.high);
   transaction.mutable_write()->set_client_low(request.write_id.client.low);
   transaction.mutable_write()->set_sequence(request.write_id.sequence);
@@ -123,7 +127,8 @@ WriteOutcome DecidePreparedRename(ShardState& state, const Request& request,
 }  // namespace
 
 AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBatchHeader& header,
-                        const EntrySlot* resolved, const PreparedDestination& destination) {
+                        const EntrySlot* resolved, const PreparedDestination& destination,
+                        std::string_view credential) {
   const WriteId& id = request.write_id;
   RetryTable::Client* const client = state.retries.Observe(id, header.max_retry_bytes);
   if (client == nullptr) return {.result = kWaitForSpaceResult};
@@ -166,15 +171,21 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
     RIDGEWAY_COVER("shard.write_refused_after_wait");
     outcome = {.result = {Disposition::kRefused}};
   }
+  const ChangeOrigin origin{credential, header.environment.wall_time_ns};
   bool committed_destination = false;
   if (outcome.kind == WriteOutcome::Kind::kNeedsTransaction &&
       IsCurrent(destination, state.executor.source())) {
     outcome = DecidePreparedRename(state, request, destination);
     committed_destination = outcome.result.disposition == Disposition::kAnswered;
   } else if (outcome.kind == WriteOutcome::Kind::kNeedsTransaction) {
-    const uint64_t transaction = BeginWriteTransaction(state, request);
+    const uint64_t transaction = BeginWriteTransaction(state, request, origin);
     state.retries.PutRecord(*client, {id.sequence, transaction});
     return {.transaction = transaction, .began_transaction = true};
+  }
+  if (state.changes.is_enabled() && outcome.result.disposition == Disposition::kAnswered &&
+      outcome.result.error == ErrorCode::kOk) {
+    const FeedRecord::Participant participant{destination.shard, destination.intent_id};
+    RecordWrite(state, request, origin, committed_destination ? &participant : nullptr);
   }
   return {.result = state.retries.PutRecord(*client, {id.sequence, 0, outcome.result}).result,
           .partition = outcome.partition,
@@ -191,9 +202,12 @@ CommandResult ApplyPurgeTrash(ShardState& state, uint64_t number) {
     return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
   }
   CommandResult result;
-  if (state.executor.Execute(request, {}).kind == WriteOutcome::Kind::kNeedsTransaction) {
+  const WriteOutcome outcome = state.executor.Execute(request, {});
+  if (outcome.kind == WriteOutcome::Kind::kNeedsTransaction) {
     RIDGEWAY_COVER("trash.purged_by_transaction");
-    result.reply.set_id(BeginWithSourceIntent(state, request).id().number());
+    result.reply.set_id(BeginWithSourceIntent(state, request, {}).id().number());
+  } else if (state.changes.is_enabled() && outcome.result.error == ErrorCode::kOk) {
+    RecordWrite(state, request, {});
   }
   return result;
 }

@@ -26,6 +26,7 @@ struct AppliedWrite {
 // WriteExecutor::Execute for `resolved`.
 AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBatchHeader& header,
                         const EntrySlot* resolved = nullptr,
-                        const PreparedDestination& destination = {});
+                        const PreparedDestination& destination = {},
+                        std::string_view credential = {});
 
 }  // namespace ridgeway

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "shard/state/apply_command.h"
+#include "shard/state/change_recording.h"
 #include "shard/state/quota_ceiling.h"
 
 // The coordinator's record, from begin to finish.
@@ -134,6 +135,8 @@ CommandResult ApplyDecide(ShardState& state, const pb::Decide& decide) {
         *transaction.add_participants() = participant;
       }
     }
+    if (state.changes.is_enabled()) RecordDecision(state, transaction);
+    transaction.clear_change();
   }
   ApplyResolve(state, local);
   if (transaction.participants().empty()) state.transactions.erase(found);

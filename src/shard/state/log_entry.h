@@ -25,7 +25,8 @@ struct WriteBatchHeader {
     kHasProbedError = 128,
     kRefusesWiderLocations = 256,
     kRefusesRewrites = 512,
-    kFirstUnknownFlag = 1024
+    kHasCredentials = 1024,
+    kFirstUnknownFlag = 2048
   };
 
   WriteEnvironment environment;
@@ -34,6 +35,8 @@ struct WriteBatchHeader {
   bool has_destinations = false;            // A PreparedDestination follows each request.
   uint64_t max_retry_bytes = UINT64_MAX;    // See RetryTable.
   ErrorCode probed_error = ErrorCode::kOk;  // If set, the result of each write; see RenameProbe.
+  // For the change feed, the name of its credential is the last part of each write, as a string.
+  bool has_credentials = false;
 
   void AppendTo(std::string& entry) const {
     const bool has_retry_limit = max_retry_bytes != UINT64_MAX;
@@ -48,7 +51,7 @@ struct WriteBatchHeader {
             (environment.refuses_longer_names ? kRefusesLongerNames : 0) |
             (environment.refuses_wider_locations ? kRefusesWiderLocations : 0) |
             (environment.refuses_rewrites ? kRefusesRewrites : 0) |
-            (has_probed_error ? kHasProbedError : 0),
+            (has_probed_error ? kHasProbedError : 0) | (has_credentials ? kHasCredentials : 0),
         entry);
     AppendVarint(queue_delay_ms, entry);
     if (has_retry_limit) AppendVarint(max_retry_bytes, entry);
@@ -70,7 +73,8 @@ struct WriteBatchHeader {
             static_cast<uint32_t>(reader.ReadVarint()),
             (flags & kHasDestinations) != 0,
             (flags & kHasRetryLimit) != 0 ? reader.ReadVarint() : UINT64_MAX,
-            (flags & kHasProbedError) != 0 ? reader.ReadFixed<ErrorCode>() : ErrorCode::kOk};
+            (flags & kHasProbedError) != 0 ? reader.ReadFixed<ErrorCode>() : ErrorCode::kOk,
+            (flags & kHasCredentials) != 0};
   }
 };
 

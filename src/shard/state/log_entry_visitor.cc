@@ -25,6 +25,7 @@ bool VisitLogEntry(std::string_view entry,
   for (Request request; !reader.empty();) {
     if (!DecodeRequest(reader, request)) return false;
     if (header.has_destinations) PreparedDestination::Decode(reader);
+    if (header.has_credentials) reader.ReadBytes();
     visit_written_path(request.path);
     if (request.operation == Operation::kRename) visit_written_path(request.destination);
   }

@@ -10,6 +10,7 @@
 #include "shard/cut/scan_cuts.h"
 #include "shard/recovery/suspension.h"
 #include "shard/state/apply_command.h"
+#include "shard/state/change_recording.h"
 #include "shard/state/quota_ceiling.h"
 
 // The prepare step of each kind of intent. A repeated prepare returns the existing intent.
@@ -271,6 +272,8 @@ CommandResult ApplyPrepare(ShardState& state, const pb::Intent& intent) {
   }
   const pb::Intent& stored =
       is_new ? state.AddIntent(ReserveStreamKeys(state.name_space, intent)) : *existing;
+  state.changes.RaiseEpoch(intent.staged().change_feed_epoch());
+  if (is_new && state.changes.is_enabled()) RecordPrepare(state, stored);
   result.reply.set_id(stored.id());
   result.reply.set_first_directory_key(stored.destination().staged().root().directory_key());
   return result;

@@ -360,6 +360,9 @@ CommandResult ApplyRepair(ShardState& state, const pb::RepairRequest& request) {
     return CommandResult::FromOutcome(pb::ShardReply::CONFLICT,
                                       "the shard has changed since its inventory");
   }
+  // No record describes a repair, or the writes that a recovery has lost.
+  if (state.feature_version >= kChangeFeedFeatureVersion)
+    state.changes.ExpireCursors(recovery.incarnation());
   if (is_offline) recovery.set_repair_count(recovery.repair_count() + 1);
   state.name_space.partitions().VisitBelow("/", InvalidateUsage);
   state.name_space.partitions().VisitBelow(kTrashPath, InvalidateUsage);

@@ -9,6 +9,7 @@
 #include "namespace/quota.h"
 #include "namespace/trash.h"
 #include "shard/state/apply_command.h"
+#include "shard/state/change_recording.h"
 #include "shard/state/quota_ceiling.h"
 
 // The commit and abort of each kind of intent.
@@ -136,6 +137,7 @@ void AbortIntent(Namespace& name_space, const pb::Intent& intent) {
 }  // namespace
 
 void ApplyResolve(ShardState& state, const pb::Resolve& resolve) {
+  if (state.changes.is_enabled()) RecordResolution(state, resolve);
   std::vector<const pb::Intent*> intents = state.intents.FindByTransaction(resolve.transaction());
   // A replaced directory's partitions must go before the renamed ones take their prefix.
   std::stable_partition(intents.begin(), intents.end(), DestroysPartitions);

@@ -24,6 +24,7 @@ struct ShardImage {
     *metadata.mutable_command_steps() = state.command_steps;
     *metadata.mutable_quota_changes() = state.quota_changes;
     metadata.set_is_boundary_merging_enabled(state.is_boundary_merging_enabled);
+    if (!state.changes.is_initial()) *metadata.mutable_change_feed() = state.changes.SaveState();
     state.CopyFeatureVersionTo(metadata);
   }
 

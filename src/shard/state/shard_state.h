@@ -8,6 +8,7 @@
 #include "namespace/repartition.h"
 #include "protocol/shard.pb.h"
 #include "shard/garbage/garbage_attribution.h"
+#include "shard/state/change_buffer.h"
 #include "shard/state/fence_table.h"
 #include "shard/state/handover_log.h"
 #include "shard/state/intent_table.h"
@@ -59,6 +60,7 @@ struct ShardState {
   IntentTable intents;
   HandoverLog handovers;
   GarbageAttribution garbage_attribution;
+  ChangeBuffer changes;
   std::map<uint64_t, pb::Transaction> transactions;  // Those that this shard coordinates.
   uint64_t last_intent_id = 0;
   uint64_t last_transaction_number = 0;

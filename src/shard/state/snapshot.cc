@@ -157,6 +157,7 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     state_.last_intent_id = metadata.last_intent_id();
     state_.last_transaction_number = metadata.last_transaction_number();
     state_.recovery = metadata.recovery();
+    state_.changes.RestoreState(metadata.change_feed());
     state_.counters = metadata.counters();
     state_.command_steps = metadata.command_steps();
     state_.quota_changes = metadata.quota_changes();

@@ -44,6 +44,7 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
     state.retries.PrefetchBucket(write.request.write_id.client);
     write.destination =
         header.has_destinations ? PreparedDestination::Decode(reader) : PreparedDestination();
+    write.credential = header.has_credentials ? reader.ReadBytes() : std::string_view();
   }
   const std::span<Write> writes(writes_.data(), count);
   PrepareWrites(writes, state);

@@ -21,6 +21,7 @@ class WriteBatchReader {
     // If `slot.parent` is found, it and `slot.key` are valid after the earlier writes are applied.
     EntrySlot slot;
     PreparedDestination destination;
+    std::string_view credential;  // Empty while the change feed is off.
   };
 
   // Consumes the next writes of `reader`. The result is valid until the next call. It is empty if

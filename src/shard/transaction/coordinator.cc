@@ -83,7 +83,13 @@ void Coordinator::StartCut(uint64_t number, const pb::BeginCutRequest& request,
   transaction.waiters.push_back(std::move(done));
   transaction.preparation = std::make_unique<NamespacePreparation>(
       context_, transaction.id, request, delegator_, writes_.participants(),
-      [this, &transaction](const pb::Decide& decide) {
+      [this, &transaction,
+       has_all_shards = request.skipped_shards().empty() &&
+                        request.subtree_path().empty()](const pb::Decide& decide) {
+        if (decide.commit() && has_all_shards) {
+          const auto& cut = static_cast<const NamespacePreparation&>(*transaction.preparation);
+          transaction.reply.set_change_cursor(cut.change_cursor().SerializeAsString());
+        }
         for (const pb::Participant& participant : decide.participants()) {
           transaction.reply.add_cut_ids(participant.intent_ids(0));
           transaction.reply.add_cut_shards(participant.shard());

@@ -111,6 +111,7 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb
   pb::SubtreeIntent pin = MakeSubtreeIntent(pb::SubtreeIntent::PIN, path.empty() ? "/" : path);
   pin.set_lifetime_ms(3 * monitor_.GetStepTimeout() / 1ms);
   if (request.has_scan_owner()) pin.set_scan_owner(request.scan_owner());
+  pin.set_keeps_no_image(request.keeps_no_image());
   if (IsSubtreePin(pin)) {
     StartSubtree(std::move(pin),
                  ListScanRootHints(context.state.name_space, context.node.cluster, path));
@@ -282,6 +283,8 @@ void NamespacePreparation::OnSubtreeReply(Subtree& subtree, ShardId shard,
   if (subtree.round == Round::kPrepare) GetIntentIds(shard).push_back(reply.id());
   if (subtree.round == Round::kVerifyPins && GetIntentIds(shard) != std::vector{reply.id()})
     return Refuse();
+  if (subtree.round == Round::kVerifyPins && reply.has_change_position())
+    *change_cursor_.add_positions() = reply.change_position();
   if (HasLimit(reply.quota().limits()) &&
       std::ranges::count(protected_quota_paths_, reply.quota().path()) > 0) {
     RIDGEWAY_COVER("quota.removal_denied");

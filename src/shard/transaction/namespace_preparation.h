@@ -29,6 +29,9 @@ class NamespacePreparation final : public Preparation {
                        const pb::BeginCutRequest& request, SourceDelegator& delegator,
                        ParticipantMonitor& monitor, DecideCallback decide);
 
+  // Of a cut of all shards that has committed: their positions while all pins existed.
+  const pb::ChangeCursor& change_cursor() const { return change_cursor_; }
+
  private:
   // A pin may expire, so a cut is valid only if each still exists after the last was prepared.
   enum class Round : uint8_t { kProbe, kPrepare, kVerifyPins };
@@ -75,6 +78,7 @@ class NamespacePreparation final : public Preparation {
   // The client may not write their parents. If it could remove such a directory with its quota, it
   // could create one without.
   std::vector<std::string> protected_quota_paths_;
+  pb::ChangeCursor change_cursor_;
   CallbackGuard guard_;
 };
 

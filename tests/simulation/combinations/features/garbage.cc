@@ -54,8 +54,15 @@ class GarbageCollection final : public Feature {
     const size_t separator = refusal.errors.find(", \"/");
     if (world_.observer().FindSharedObjects().empty() && separator != std::string::npos) {
       const size_t start = refusal.errors.find('/', separator);
-      world_.clients().Delete(
-          refusal.errors.substr(start, refusal.errors.find('"', start) - start));
+      const size_t end = refusal.errors.find('"', start);
+      constexpr std::string_view kTrashNote = "\" in the trash (id ";
+      if (refusal.errors.compare(end, kTrashNote.size(), kTrashNote) == 0) {
+        const size_t id_start = end + kTrashNote.size();
+        world_.clients().PurgeTrash(
+            refusal.errors.substr(id_start, refusal.errors.find(')', id_start) - id_start));
+      } else {
+        world_.clients().Delete(refusal.errors.substr(start, end - start));
+      }
     }
     RemoveSharingFiles(world_, actor);
   }

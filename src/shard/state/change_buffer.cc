@@ -1,0 +1,92 @@
+#include "shard/state/change_buffer.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace ridgeway {
+namespace {
+
+// A read searches one chunk for its first record.
+constexpr size_t kChunkBytes = 32 << 10;
+// Few records are larger, and so make their chunk grow.
+constexpr size_t kChunkReserveBytes = 1 << 10;
+
+}  // namespace
+
+pb::ChangeFeedState ChangeBuffer::SaveState() const {
+  pb::ChangeFeedState state;
+  state.set_epoch(epoch_);
+  state.set_next_sequence(next_sequence_);
+  return state;
+}
+
+void ChangeBuffer::RestoreState(const pb::ChangeFeedState& state) {
+  epoch_ = state.epoch();
+  next_sequence_ = state.next_sequence();
+  DropRecords();
+}
+
+void ChangeBuffer::RaiseEpoch(uint64_t epoch) {
+  if (epoch <= epoch_) return;
+  epoch_ = epoch;
+  DropRecords();
+}
+
+// The survivor of a recovery does not know how far the lost log had counted.
+void ChangeBuffer::ExpireCursors(uint64_t incarnation) {
+  next_sequence_ = XXH3_64bits_withSeed(&next_sequence_, sizeof(next_sequence_), incarnation) / 2;
+  DropRecords();
+}
+
+void ChangeBuffer::DropRecords() {
+  chunks_.clear();
+  full_chunk_bytes_ = 0;
+}
+
+std::string& ChangeBuffer::PrepareChunk() {
+  if (!chunks_.empty()) {
+    std::string& last = chunks_.back().records;
+    if (last.size() < kChunkBytes - kChunkReserveBytes) return last;
+    if (last.capacity() > kChunkBytes) last.shrink_to_fit();
+    full_chunk_bytes_ += last.capacity();
+  }
+  std::string records;
+  while (!chunks_.empty() && full_chunk_bytes_ + kChunkBytes > capacity_bytes_) {
+    std::string& oldest = chunks_.front().records;
+    full_chunk_bytes_ -= oldest.capacity();
+    if (oldest.capacity() == kChunkBytes) records.swap(oldest);
+    chunks_.pop_front();
+  }
+  records.clear();
+  records.reserve(kChunkBytes);
+  return chunks_.emplace_back(Chunk{next_sequence_, std::move(records)}).records;
+}
+
+bool ChangeBuffer::HasRecordsFrom(uint64_t sequence) const {
+  return sequence <= next_sequence_ &&
+         sequence >= (chunks_.empty() ? next_sequence_ : chunks_.front().first_sequence);
+}
+
+pb::ReadChangesReply ChangeBuffer::ReadRecords(uint64_t sequence, size_t max_bytes) const {
+  RIDGEWAY_CHECK(HasRecordsFrom(sequence));
+  pb::ReadChangesReply reply;
+  reply.set_end_sequence(next_sequence_);
+  if (sequence == next_sequence_) return reply;
+  auto chunk = std::ranges::upper_bound(chunks_, sequence, {}, &Chunk::first_sequence) - 1;
+  ByteReader reader(chunk->records);
+  for (uint64_t skipped = chunk->first_sequence; skipped < sequence; ++skipped)
+    ReadFeedRecord(reader);
+  std::string& records = *reply.mutable_records();
+  records = reader.remaining();
+  while (++chunk != chunks_.end() && records.size() + chunk->records.size() <= max_bytes) {
+    records.append(chunk->records);
+  }
+  reply.set_record_count((chunk == chunks_.end() ? next_sequence_ : chunk->first_sequence) -
+                         sequence);
+  return reply;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,77 @@
+#include "shard/state/change_buffer.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace ridgeway {
+namespace {
+
+constexpr uint64_t kCapacityBytes = 256 << 10;
+
+ChangeBuffer CreateEnabledBuffer() {
+  ChangeBuffer buffer;
+  buffer.set_capacity_bytes(kCapacityBytes);
+  buffer.RaiseEpoch(1);
+  return buffer;
+}
+
+std::vector<std::string> ReadAllChanges(const ChangeBuffer& buffer, uint64_t sequence) {
+  std::vector<std::string> changes;
+  while (sequence < buffer.next_sequence()) {
+    const pb::ReadChangesReply reply = buffer.ReadRecords(sequence, 64 << 10);
+    const size_t expected_count = changes.size() + reply.record_count();
+    for (ByteReader reader(reply.records()); !reader.empty();) {
+      FeedRecord record;
+      EXPECT_TRUE(DecodeFeedRecord(ReadFeedRecord(reader), record));
+      changes.emplace_back(record.change);
+    }
+    EXPECT_EQ(changes.size(), expected_count);
+    sequence += reply.record_count();
+  }
+  return changes;
+}
+
+TEST(ChangeBufferTest, KeepsAnUnbrokenSuffixOfAboutItsCapacity) {
+  ChangeBuffer buffer = CreateEnabledBuffer();
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::vector<std::string> changes;
+  for (int index = 0; index < 20'000; ++index) {
+    changes.push_back(std::to_string(index) + std::string(random() % 500 == 0 ? 40'000 : 80, 'x'));
+    buffer.AppendRecord({.change = changes.back()});
+    if (index < 5000 || index % 997 != 0) continue;
+    uint64_t first = buffer.next_sequence();
+    size_t held_bytes = 0;
+    while (buffer.HasRecordsFrom(first - 1)) held_bytes += changes[--first].size();
+    EXPECT_GT(held_bytes, kCapacityBytes / 2);
+    EXPECT_LT(held_bytes, kCapacityBytes + 40'000);
+    first += random() % (buffer.next_sequence() - first);
+    EXPECT_EQ(ReadAllChanges(buffer, first), std::vector(changes.begin() + first, changes.end()));
+  }
+}
+
+TEST(ChangeBufferTest, SnapshotKeepsOnlyACursorAtItsEnd) {
+  ChangeBuffer source = CreateEnabledBuffer();
+  source.AppendRecord({.change = "a"});
+  ChangeBuffer buffer;
+  buffer.RestoreState(source.SaveState());
+  EXPECT_TRUE(buffer.is_enabled());
+  EXPECT_FALSE(buffer.HasRecordsFrom(0));
+  EXPECT_FALSE(buffer.HasRecordsFrom(2));
+  buffer.AppendRecord({.change = "b"});
+  EXPECT_EQ(ReadAllChanges(buffer, 1), std::vector<std::string>{"b"});
+}
+
+TEST(ChangeBufferTest, RecoveryReusesNoSequenceOfTheLostLog) {
+  ChangeBuffer first = CreateEnabledBuffer();
+  ChangeBuffer second = first;
+  first.ExpireCursors(1);
+  second.ExpireCursors(2);
+  for (int index = 0; index < 100; ++index) second.AppendRecord({.change = "a"});
+  EXPECT_FALSE(second.HasRecordsFrom(0));
+  EXPECT_FALSE(second.HasRecordsFrom(50));
+  EXPECT_FALSE(second.HasRecordsFrom(first.next_sequence()));
+}
+
+}  // namespace
+}  // namespace ridgeway
