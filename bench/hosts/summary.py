@@ -55,10 +55,11 @@ class Timeline:
         for role in self._samples:
             sums = self.sum_by_host(role, begin, end)
             total = sum(sums, collections.Counter[str]())
+            min_program_s = max(MIN_PROGRAM_SHARE * total["busy_s"], 0.1 * (end - begin))
             programs = ", ".join(
                 f"{name.removeprefix('program:')} {seconds / (end - begin):.1f}"
                 for name, seconds in total.most_common()
-                if name.startswith("program:") and seconds > MIN_PROGRAM_SHARE * total["busy_s"])
+                if name.startswith("program:") and seconds > min_program_s)
             cores = {name: f"{total[name] / (end - begin):.1f} (at most "
                            f"{max((host[name] for host in sums), default=0) / (end - begin):.1f})"
                      for name in ("busy_s", "steal_s")}
@@ -69,7 +70,10 @@ class Timeline:
                f"{total['disk_write_bytes'] / 1e9:.2f} GB written, " + ", ".join(
                    f"{total[name]:.0f} {name}" for name in
                    ("raft_elections", "raft_snapshots", "shed_requests", "stale_datagrams")))
-        for sample in self.get_cluster_samples(begin, end + SAMPLE_INTERVAL_S)[-1:]:
+        samples = self.get_cluster_samples(begin, end + SAMPLE_INTERVAL_S)
+        if times := [sample["time"] - begin for sample in samples if sample["degraded_shards"]]:
+            yield f"shards with under 3 running replicas: seconds {times[0]:.0f} to {times[-1]:.0f}"
+        for sample in samples[-1:]:
             yield f"at the end: {format_cluster_sample(sample)}"
 
 
@@ -131,9 +135,10 @@ def print_run(name: str, report: Report, timeline: Timeline, prints_windows: boo
           f"windows in the SLO, {allowance} the echo's allowance",
           "; ".join(f"{kind} {format_percentiles(report[kind])}"
                     for kind in ("echo", "lookup", "write")) + " ms (p50/p99/p99.9/max)",
-          f"{report['client']['attempts_per_operation']} attempts an operation; "
+          f"{report['client']['attempts_per_operation']} attempts an operation, "
+          f"{report['client']['timeouts']} timeouts; "
           f"{written_bytes / max(write_count, 1):.0f} disk bytes a write; "
-          f"failures {report['failures_by_error']}; figures {report['figures']}",
+          f"failures {report['failures_by_error']}",
           *timeline.describe_period(begin, end), sep="\n  ")
     if prints_windows:
         rows = [["second", "rate", "failed", "echo", "background lookup", "background write",

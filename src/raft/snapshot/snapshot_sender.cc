@@ -7,16 +7,6 @@
 #include "raft/snapshot/block_interval.h"
 
 namespace ridgeway::raft {
-namespace {
-
-// One block travels while the other is acknowledged.
-constexpr size_t kMinWindowSize = 2;
-
-// The window grows while a round trip takes at most twice the shortest one, plus this time for the
-// receiver's background thread.
-constexpr Duration kTargetQueueDelay = 5ms;
-
-}  // namespace
 
 SnapshotSender::SnapshotSender(EventLoop& loop, const SharedLog& log, const Options& options,
                                const SnapshotHeader& header, std::unique_ptr<SnapshotSource> source,
@@ -29,7 +19,6 @@ SnapshotSender::SnapshotSender(EventLoop& loop, const SharedLog& log, const Opti
       stream_(std::make_shared<Stream>(Stream{std::move(source), EncodeSnapshotHeader(header)})),
       send_(std::move(send)),
       done_(std::move(done)),
-      max_window_size_(kMinWindowSize),
       send_job_(loop.GetScheduler(), WorkClass::kBackground, header.group,
                 [this] {
                   SendNextBlock();
@@ -55,17 +44,11 @@ void SnapshotSender::HandleReply(const Message& reply) {
 }
 
 void SnapshotSender::AcknowledgeBlocks(uint64_t last_sequence) {
-  AdjustWindow(loop_.Now() - window_[last_sequence - first_sequence_].send_time);
+  const Block& last_block = window_[last_sequence - first_sequence_];
+  window_limit_.Adjust(loop_.Now() - last_block.send_time, last_block.bytes.size());
   unused_buffer_ = std::move(window_.front().bytes);
   for (; first_sequence_ <= last_sequence; ++first_sequence_) window_.pop_front();
   ScheduleProbe(1);
-}
-
-void SnapshotSender::AdjustWindow(Duration round_trip) {
-  min_round_trip_ = std::min(min_round_trip_, round_trip);
-  const bool is_queueing = round_trip > 2 * min_round_trip_ + kTargetQueueDelay;
-  max_window_size_ = std::clamp(is_queueing ? max_window_size_ - 1 : max_window_size_ + 1,
-                                kMinWindowSize, kMaxInflightSnapshotBlocks);
 }
 
 // The receiver drops the blocks that follow a gap.
@@ -80,7 +63,7 @@ void SnapshotSender::ResendLostBlocks(uint64_t first_missing_sequence, uint64_t 
 // The follower rejects a block that overtakes the header, so the header is acknowledged first.
 void SnapshotSender::ReadNextBlock() {
   if (is_preparing_block_ || has_sent_last_block_ || first_sequence_ == 0 ||
-      window_.size() >= max_window_size_) {
+      window_.size() >= window_limit_.GetSize()) {
     return;
   }
   is_preparing_block_ = true;

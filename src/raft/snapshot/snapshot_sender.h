@@ -10,6 +10,7 @@
 #include "raft/options.h"
 #include "raft/snapshot/background_steps.h"
 #include "raft/snapshot/snapshot_header.h"
+#include "raft/snapshot/transfer_window.h"
 #include "raft/state_machine.h"
 #include "storage/shared_log.h"
 
@@ -52,7 +53,6 @@ class SnapshotSender {
   };
 
   void AcknowledgeBlocks(uint64_t last_sequence);
-  void AdjustWindow(Duration round_trip);
   void ResendLostBlocks(uint64_t first_missing_sequence, uint64_t probe_number);
   void ReadNextBlock();
   void SendNextBlock();
@@ -74,8 +74,7 @@ class SnapshotSender {
   bool is_preparing_block_ = false;
   bool has_sent_last_block_ = false;
   bool has_exceeded_memory_limit_ = false;
-  size_t max_window_size_;
-  Duration min_round_trip_ = Duration::max();
+  TransferWindow window_limit_;
   Duration receiver_interval_{};  // The time between two blocks that the receiver asks for.
   uint64_t probe_count_ = 0;
   std::string unused_buffer_;  // The capacity of the last acknowledged block.
