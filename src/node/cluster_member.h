@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/client_history_check.h"
 #include "node/clock_synchronizer.h"
 #include "node/cluster_map/map_copy.h"
 #include "node/cluster_map/map_relay.h"
@@ -50,6 +51,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   NodeId id() const { return identity_.node(); }
   const MapCopy& map_copy() const { return copy_; }
   LocalReplicas& replicas() { return replicas_; }
+  ClientHistoryCheck& history_check() { return history_check_; }
   raft::GroupCaller& caller() { return caller_; }
   NodeMetrics GetMetrics() const;
 
@@ -112,6 +114,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   PartitionExecutor executor_;
   const ControllerContext controller_context_;
   LocalReplicas replicas_;
+  ClientHistoryCheck history_check_{runtime_.client_port, copy_, fork_detector_, replicas_};
   DuplicateDetector duplicate_detector_{runtime_.loop, options_, messenger_, replicas_,
                                         admin_events_};
   std::unique_ptr<Scrubber> scrubber_;  // Set by Start.
@@ -130,6 +133,7 @@ class ClusterMember final : private PeerMessenger::Handler {
                       messenger_,
                       copy_,
                       replicas_,
+                      history_check_,
                       identity_.cluster().hash_seed(),
                       options_.hot_read_rate};
   uint64_t misdirected_frame_count_ = 0;

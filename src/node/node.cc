@@ -120,9 +120,13 @@ void Node::OnPeerDisconnected(const Address& peer) {
 
 void Node::OnClientFrame(GroupId destination, const ClientOrigin& origin, std::string_view frame,
                          TimePoint arrival) {
-  if (member_ != nullptr) return member_->HandleClientFrame(destination, origin, frame, arrival);
-  RefuseFrame(runtime_.client_port, destination, origin, frame,
-              "this node has not joined a cluster yet");
+  const RequiredEntry entry = RemoveFramePrefix(frame);
+  if (member_ == nullptr) {
+    RefuseFrame(runtime_.client_port, destination, origin, frame,
+                "this node has not joined a cluster yet");
+  } else if (member_->history_check().AdmitFrame(destination, entry, origin, frame)) {
+    member_->HandleClientFrame(destination, origin, frame, arrival);
+  }
 }
 
 }  // namespace ridgeway

@@ -42,7 +42,10 @@ void PackLocations(pb::RouteUpdate& update) {
       last_offset = output.size();
       AppendReplica(*address, replica.node() == location.leader() ? kIsLeader : 0, output);
     }
-    if (last_offset != 0) output[last_offset] |= kIsLast;
+    if (last_offset == 0) continue;
+    output[last_offset] |= kIsLast;
+    AppendVarint(location.recorded_term(), output);
+    AppendVarint(location.recorded_index(), output);
   }
   update.clear_groups();
 }
@@ -58,6 +61,8 @@ void UnpackLocations(pb::RouteUpdate& update) {
       replica.set_address(ReadAddress(reader, flags).ToString());
       if (flags & kIsLeader) location.set_leader(replica.node());
     }
+    location.set_recorded_term(reader.ReadVarint());
+    location.set_recorded_index(reader.ReadVarint());
     if (reader.ok()) *update.add_groups() = std::move(location);
   }
   update.clear_packed_locations();

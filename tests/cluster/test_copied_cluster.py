@@ -7,7 +7,6 @@ import signal
 
 import pytest
 
-from expected_failure import convert_setup_assertions
 from http_pages import fetch_page
 from local_cluster import wait_until
 from node_processes import run_nodes
@@ -130,12 +129,13 @@ def test_fork_that_is_still_a_voter_is_reported_and_leaves_the_other_side_intact
         assert_new_clients_reach_intact_side(cluster, seed_arguments[2], monkeypatch)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a referral names any voter")
 def test_client_with_an_intact_seed_avoids_a_fork_that_is_still_a_voter(create_cluster, tmp_path,
                                                                         monkeypatch):
-    with contextlib.ExitStack() as stack:
-        with convert_setup_assertions():
-            cluster = create_cluster(1)
-            _, seed_arguments = stack.enter_context(run_fork(cluster, tmp_path, is_voter=True))
+    cluster = create_cluster(1)
+    with run_fork(cluster, tmp_path, is_voter=True) as (_, seed_arguments):
+        # The routes of the fork's client stay in the host's cache.
+        monkeypatch.setenv("RIDGEWAY_CACHE_DIRECTORY", str(tmp_path))
+        cluster.run("lookup", "/forked", *seed_arguments[1])
+        cluster.run("lookup", "/current", *seed_arguments[2], "--timeout", 60)
         assert_new_clients_reach_intact_side(cluster, seed_arguments[2], monkeypatch,
                                              client_count=100)

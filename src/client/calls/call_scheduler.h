@@ -27,6 +27,7 @@ class CallScheduler {
 
   // For encoding frames. Empty between uses.
   std::string& frame_buffer() { return frame_buffer_; }
+  std::string& prefixed_frame_buffer() { return prefixed_frame_buffer_; }
 
   // Returns the list for the calls that `owner` has in flight to `node`. It has other calls too.
   CallQueue& GetInFlightCalls(const Dispatcher& owner, const Address& node);
@@ -52,6 +53,7 @@ class CallScheduler {
   CallPool pool_;
   CallTimer timer_;
   std::string frame_buffer_;
+  std::string prefixed_frame_buffer_;
   CallQueue started_calls_;
   size_t started_call_count_ = 0;
   std::vector<RouteSearch> searches_;  // Only keeps its capacity between uses.

@@ -68,7 +68,12 @@ ControlCaller::ControlCaller(EventLoop& loop, ClientTransport& transport,
       next_request_id_(static_cast<uint32_t>(loop.GenerateRandom()) | 1),
       resolve_seeds_(seeds.resolve) {
   RIDGEWAY_CHECK(!seeds.addresses.empty());
-  for (const Address& seed : seeds.addresses) AddNode(seed);
+  for (const Address& seed : seeds.addresses) AddSeed(seed);
+}
+
+void ControlCaller::AddSeed(const Address& seed) {
+  if (!IsSeed(seed) && seeds_.size() < kMaxNodeCount) seeds_.push_back(seed);
+  AddNode(seed);
 }
 
 void ControlCaller::AddNode(const Address& node) {
@@ -83,10 +88,12 @@ void ControlCaller::OnClusterChosen(const ClusterChoice& choice) {
     nodes_.clear();
     known_nodes_.clear();
     untried_seed_indexes_.clear();
+    seeds_.clear();
+    map_entry_ = {};
     preferred_index_ = 0;
     preference_expiry_ = {};
   }
-  for (const Address& seed : choice.seeds) AddNode(seed);
+  for (const Address& seed : choice.seeds) AddSeed(seed);
   silent_seeds_.clear();
   has_responsive_seed_ = !choice.responsive_seeds.empty();
   if (has_responsive_seed_) silent_seeds_.insert(choice.seeds.begin(), choice.seeds.end());
@@ -152,13 +159,19 @@ void ControlCaller::SendRequest(const pb::ControlRequest& request, Duration time
   pending.node_index = has_preferred_node ? preferred_index_ : ChooseNodeIndex({});
   pending.awaits_probe = !has_preferred_node && !pending.awaits_stamp &&
                          !request.has_route_query() && nodes_.size() > 1;
+  if (request.has_route_query() && std::exchange(asks_seeds_, false)) {
+    pending.takes_history_of_seed = true;
+    const auto seed = std::ranges::find(nodes_, seeds_[next_seed_index_++ % seeds_.size()]);
+    if (seed != nodes_.end()) pending.node_index = seed - nodes_.begin();
+  }
   SendAttempt(request_id);
 }
 
 void ControlCaller::RetryAtNextNode(uint64_t request_id) {
   PendingRequest& request = requests_.at(request_id);
-  if (request.attempt_count >= kAttemptCountBeforeResolution && resolve_seeds_) {
-    AddSeeds(resolve_seeds_());
+  if (request.attempt_count >= kAttemptCountBeforeResolution) {
+    request.takes_history_of_seed = true;
+    if (resolve_seeds_) AddSeeds(resolve_seeds_());
   }
   if (request.allows_hedge) next_hedge_at_ = loop_.Now() + kMinHedgeInterval;
   // Neighbours in the list tend to be replicas of one shard, which may all be down.
@@ -193,7 +206,7 @@ void ControlCaller::StartNextPhase(uint64_t request_id) {
 
 void ControlCaller::AddSeeds(const std::vector<Address>& addresses) {
   size_t index = nodes_.size();
-  for (const Address& address : addresses) AddNode(address);
+  for (const Address& address : addresses) AddSeed(address);
   for (; index < nodes_.size(); ++index) untried_seed_indexes_.push_back(index);
 }
 
@@ -211,6 +224,9 @@ void ControlCaller::SendAttempt(uint64_t request_id) {
   const std::string payload =
       request.awaits_probe ? EncodeProbe() : request.payload + request.encoded_stamp;
   std::string frame;
+  if (!request.takes_history_of_seed || !IsSeed(nodes_[request.node_index]))
+    AppendFramePrefix(map_entry_, frame);
+  request.has_required_entry = !frame.empty();
   AppendRequest(
       {.operation = Operation::kControl,
        .request_id = request_id,
@@ -293,6 +309,25 @@ void ControlCaller::PreferNode(const Address& node) {
   }
 }
 
+// The transport sends a new client's first query to a node that a seed has only referred to.
+bool ControlCaller::AcceptHistory(const PendingRequest& request, const Address& node,
+                                  pb::RouteUpdate& update) {
+  const bool is_seed = IsSeed(node);
+  if (update.has_map_conflict() && !request.has_required_entry && !is_seed) return false;
+  update.clear_has_map_conflict();
+  has_taken_history_of_seed_ = request.takes_history_of_seed && is_seed;
+  if (has_taken_history_of_seed_) map_entry_ = {};
+  AdvanceMapEntry(update);
+  return true;
+}
+
+bool ControlCaller::AdvanceMapEntry(const pb::RouteUpdate& update) {
+  const RequiredEntry entry{update.map_term(), update.map_version()};
+  if (entry < map_entry_) return false;
+  map_entry_ = entry;
+  return true;
+}
+
 void ControlCaller::OnReply(const Address& node, const Reply& reply) {
   const auto position = requests_.find(reply.request_id);
   if (position == requests_.end()) return;
@@ -323,12 +358,18 @@ void ControlCaller::OnReply(const Address& node, const Reply& reply) {
                            Status(ErrorCode::kCorruption,
                                   fmt::format("node {} sent a malformed reply", node.ToString())));
   }
+  if (message.has_routes() && !AcceptHistory(request, node, *message.mutable_routes())) {
+    last_failure_ = fmt::format("node {} is no seed, and may be part of a fork", node.ToString());
+    preference_expiry_ = loop_.Now();
+    return BackOff(reply.request_id);
+  }
   if (message.has_stamp()) {
     request.encoded_stamp = EncodeStamp(message.stamp());
     request.awaits_stamp = message.stamp().sequence() == 0;
     return StartNextPhase(reply.request_id);
   }
   CompleteRequest(reply.request_id, std::move(message));
+  has_taken_history_of_seed_ = false;
 }
 
 void ControlCaller::OnUnreachable(const Address& node) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <map>
 #include <span>
 #include <string>
@@ -12,6 +13,7 @@
 #include "client/routing/seeds.h"
 #include "protocol/control.pb.h"
 #include "protocol/frame.h"
+#include "protocol/required_entry.h"
 #include "ridgeway/operations.h"
 #include "runtime/client_transport.h"
 #include "runtime/event_loop.h"
@@ -44,8 +46,19 @@ class ControlCaller {
   // A request that follows at once starts at none of `nodes`, if another node is known.
   void AvoidNodes(std::span<const Address> nodes);
 
-  // A request that follows at once starts at `node`, if that is known.
+  // A request that follows at once starts at `node`, if it is known.
   void PreferNode(const Address& node);
+
+  // Only nodes whose cluster map descends from the newest one that the client knows answer a
+  // request. `update` is from the client's history. Returns false if its map is older.
+  bool AdvanceMapEntry(const pb::RouteUpdate& update);
+
+  // The next route query goes to the next seed, and takes its history.
+  void AskSeedsForHistory() { asks_seeds_ = true; }
+
+  // True in the callback of a route query that has taken the history of a seed, as any request
+  // does after several failed attempts.
+  bool has_taken_history_of_seed() const { return has_taken_history_of_seed_; }
 
   // Describes the last failed attempt. Empty after an answer.
   const std::string& GetLastFailure() const { return last_failure_; }
@@ -82,6 +95,8 @@ class ControlCaller {
     size_t other_group_index = 0;  // See RetryAtNextNode.
     bool is_in_flight = false;
     bool allows_hedge = false;
+    bool takes_history_of_seed = false;
+    bool has_required_entry = false;                // In the last attempt.
     absl::flat_hash_set<size_t> rejecting_indexes;  // Of the nodes that failed the authentication.
     AbandonmentFlag abandonment;
     Callback done;
@@ -93,6 +108,10 @@ class ControlCaller {
   void RetryAtNextNode(uint64_t request_id);
   // Sends the next phase of a request to the node that has answered the previous one.
   void StartNextPhase(uint64_t request_id);
+  bool IsSeed(const Address& node) const { return std::ranges::count(seeds_, node) > 0; }
+  // Returns false if `update` may be from another history than the client's.
+  bool AcceptHistory(const PendingRequest& request, const Address& node, pb::RouteUpdate& update);
+  void AddSeed(const Address& seed);
   void AddSeeds(const std::vector<Address>& addresses);
   void ScheduleAttempt(uint64_t request_id, Duration delay);
   void BackOff(uint64_t request_id);
@@ -106,6 +125,11 @@ class ControlCaller {
   ClientStatistics& statistics_;
   std::vector<Address> nodes_;
   absl::flat_hash_set<Address> known_nodes_;
+  std::vector<Address> seeds_;
+  RequiredEntry map_entry_;
+  bool asks_seeds_ = false;
+  bool has_taken_history_of_seed_ = false;
+  size_t next_seed_index_ = 0;
   // The seeds that did not answer the transport's survey, until they answer or the cluster names
   // them.
   absl::flat_hash_set<Address> silent_seeds_;

@@ -18,6 +18,7 @@ using Delivery = ClientTransport::Delivery;
 // requests never reach the threshold, so they open no connection.
 constexpr size_t kMinStreamCallCount = 96;
 constexpr size_t kMaxStreamBatchBytes = 16 << 10;
+constexpr size_t kMaxDatagramBatchBytes = kMaxDatagramFrameBytes - RequiredEntry::kMaxPrefixBytes;
 
 // The minimum rate of retries, for all queues of a client together, is one frame in this interval.
 constexpr Duration kMinForcedRetryInterval = 125ms;
@@ -354,7 +355,7 @@ void FrameSender::SendCalls(ShardChannel& channel, RequestClass request_class) {
     SendFirstAttempts(flush);
     DeferOldCalls(queue, queue.retries, now - Call::kOverdueAge);
     SendRetries(flush);
-    SendFrame(channel.shard, flush.frame, scheduler_.frame_buffer().size());
+    SendFrame(channel, flush.frame, scheduler_.frame_buffer().size());
   }
 }
 
@@ -381,7 +382,7 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
       std::string probe;
       AppendRequest(call.request, probe);
       ++statistics_.attempt_count;
-      transport_.Send(*probed_node, flush.channel.shard, probe, Delivery::kDatagram);
+      SendRequests(flush.channel, {*probed_node, Delivery::kDatagram}, probe);
       probed_node.reset();
     }
   }
@@ -421,7 +422,7 @@ void FrameSender::SendRetries(Flush& flush) {
     const bool fits_frame =
         fills_frame && node == flush.frame.node &&
         scheduler_.frame_buffer().size() + call.path.size() + kRequestOverheadBytes <=
-            kMaxDatagramFrameBytes;
+            kMaxDatagramBatchBytes;
     if (!binding.needs_token || (node == shared_node && flush.IsFreeRetry(call))) {
       AddAttempt(flush, call, {node, Delivery::kDatagram});
       continue;
@@ -439,7 +440,7 @@ void FrameSender::SendRetries(Flush& flush) {
       }
       // A frame has the priority of its first request. Only lookups add little to it.
       if (is_overdue && flush.request_class != RequestClass::kLookup) {
-        SendFrame(flush.channel.shard, flush.frame, scheduler_.frame_buffer().size());
+        SendFrame(flush.channel, flush.frame, scheduler_.frame_buffer().size());
       }
       // One call is enough to test a shard that refuses work.
       fills_frame = flush.request_class != RequestClass::kScan && (has_window || has_tokens);
@@ -506,11 +507,11 @@ float FrameSender::AddAttempt(Flush& flush, Call& call, const Frame& frame) {
   const size_t previous_bytes = buffer.size();
   AppendAttempt(call, frame, flush.now);
   const size_t max_bytes =
-      frame.delivery == Delivery::kStream ? kMaxStreamBatchBytes : kMaxDatagramFrameBytes;
+      frame.delivery == Delivery::kStream ? kMaxStreamBatchBytes : kMaxDatagramBatchBytes;
   const bool starts_frame = previous_bytes == 0 || frame.node != flush.frame.node ||
                             frame.delivery != flush.frame.delivery || buffer.size() > max_bytes;
   if (starts_frame) {
-    SendFrame(flush.channel.shard, flush.frame, previous_bytes);
+    SendFrame(flush.channel, flush.frame, previous_bytes);
     flush.frame = frame;
   }
   return starts_frame || flush.request_class == RequestClass::kScan ? RetryBudget::kFrameCost
@@ -583,7 +584,7 @@ void FrameSender::ReleaseResultsIfIdle(ShardChannel& channel, const Call& ended_
        .path = ended_write.path,
        .write_id = {GetClientId(ended_write), session.next_sequence, session.next_sequence}},
       buffer);
-  SendFrame(channel.shard, {channel.replicas.GetLeader(), Delivery::kDatagram}, buffer.size());
+  SendFrame(channel, {channel.replicas.GetLeader(), Delivery::kDatagram}, buffer.size());
 }
 
 void FrameSender::AssignSequence(Call& call, TimePoint now) {
@@ -598,12 +599,20 @@ void FrameSender::AssignSequence(Call& call, TimePoint now) {
   session.writes_in_doubt.push_back(call);
 }
 
-void FrameSender::SendFrame(ShardId shard, const Frame& frame, size_t byte_count) {
+void FrameSender::SendFrame(const ShardChannel& channel, const Frame& frame, size_t byte_count) {
   if (byte_count == 0) return;
   std::string& buffer = scheduler_.frame_buffer();
-  transport_.Send(frame.node, shard, std::string_view(buffer).substr(0, byte_count),
-                  frame.delivery);
+  SendRequests(channel, frame, std::string_view(buffer).substr(0, byte_count));
   buffer.erase(0, byte_count);
+}
+
+void FrameSender::SendRequests(const ShardChannel& channel, const Frame& frame,
+                               std::string_view requests) {
+  std::string& buffer = scheduler_.prefixed_frame_buffer();
+  AppendFramePrefix(channel.required_entry, buffer);
+  buffer.append(requests);
+  transport_.Send(frame.node, channel.shard, buffer, frame.delivery);
+  buffer.clear();
 }
 
 }  // namespace ridgeway

@@ -109,7 +109,9 @@ class FrameSender {
   }
   void BindWrite(Call& call, TimePoint now);
   void AssignSequence(Call& call, TimePoint now);
-  void SendFrame(ShardId shard, const Frame& frame, size_t byte_count);
+  // Sends the first `byte_count` bytes of the frame buffer.
+  void SendFrame(const ShardChannel& channel, const Frame& frame, size_t byte_count);
+  void SendRequests(const ShardChannel& channel, const Frame& frame, std::string_view requests);
 
   EventLoop& loop_;
   ClientTransport& transport_;

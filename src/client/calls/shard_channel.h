@@ -9,6 +9,7 @@
 #include "client/flow/congestion_window.h"
 #include "client/flow/leader_silence.h"
 #include "client/routing/replica_set.h"
+#include "protocol/required_entry.h"
 
 namespace ridgeway {
 
@@ -90,6 +91,7 @@ struct ShardChannel {
 
   const ShardId shard;
   bool is_out_of_space = false;  // A create sends kCheckSpace first.
+  RequiredEntry required_entry;
   ReplicaSet replicas;
   LeaderSilence leader_silence;
   boost::container::small_vector<WriteSession, 1> sessions;

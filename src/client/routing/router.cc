@@ -240,6 +240,8 @@ void Router::ShareScope(pb::RouteUpdate update) {
     if (channel == nullptr) continue;
     pb::GroupLocation& location = *update.add_groups();
     location.set_group(shard);
+    location.set_recorded_term(channel->required_entry.term);
+    location.set_recorded_index(channel->required_entry.index);
     for (const Address& address : channel->replicas.addresses()) {
       pb::ReplicaLocation& replica = *location.add_replicas();
       replica.set_node(location.replicas_size());
@@ -311,15 +313,22 @@ void Router::ApplyIssueTime(const pb::RouteUpdate& update, TimePoint requested_a
 }
 
 bool Router::ApplyLocations(const pb::RouteUpdate& update, ShardId redirecting_shard) {
+  // The redirect of a node in a conflict may be from either history. Its addresses are only hints.
+  const bool is_current = !update.has_map_conflict() && control_.AdvanceMapEntry(update);
   bool names_leader = false;
   for (const pb::GroupLocation& location : update.groups()) {
     if (location.group() < kFirstShard || location.group() > kMaxShard) continue;
+    const bool is_new = FindChannel(location.group()) == nullptr;
+    if (is_new && update.has_map_conflict()) continue;
     if (location.group() >= channels_.size()) channels_.resize(location.group() + 1);
     std::unique_ptr<ShardChannel>& channel = channels_[location.group()];
     if (channel == nullptr) {
       channel = std::make_unique<ShardChannel>(location.group());
       channel->is_out_of_space = has_seen_full_log_;
     }
+    if (is_new || (is_current && location.recorded_term() != 0) ||
+        control_.has_taken_history_of_seed())
+      channel->required_entry = {location.recorded_term(), location.recorded_index()};
     ReplicaSet& replicas = channel->replicas;
     const bool is_redirect = location.group() == redirecting_shard;
     names_leader |= replicas.ApplyLocation(location, is_redirect) && is_redirect;

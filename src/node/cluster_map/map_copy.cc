@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/space_level.h"
+#include "controller/map_lineage.h"
 
 namespace ridgeway {
 namespace {
@@ -71,6 +72,11 @@ void MapCopy::AddLocations(ShardId shard, pb::RouteUpdate& update) const {
   update.set_has_full_log(static_cast<SpaceLevel>(std::max(local_space_level_, max_space_level_)) >=
                           SpaceLevel::kRemovalsOnly);
   update.set_hash_seed(hash_seed_);
+  if (const uint64_t term = GetMapTerm(map_, map_.version()); term != 0) {
+    update.set_map_term(term);
+    update.set_map_version(map_.version());
+    update.set_has_map_conflict(HasConflict());
+  }
   if (time_.CanReportIssueTime()) update.set_issue_time_us(time_.GetIssueTimeUs(loop_.Now()));
 }
 
@@ -85,6 +91,9 @@ void MapCopy::AddLocation(ShardId shard, pb::RouteUpdate& update) const {
   pb::GroupLocation& location = *update.add_groups();
   location.set_group(shard);
   location.set_leader(find_local_leader_(shard).value_or(record->observed().leader()));
+  const RequiredEntry entry = GetRequiredEntry(shard);
+  location.set_recorded_term(entry.term);
+  location.set_recorded_index(entry.index);
   for (const NodeId id : GetReplicaNodes(*record)) {
     const pb::NodeRecord* node = map_.FindNode(id);
     if (node == nullptr || (!IsClusterMember(*node) && id != location.leader())) continue;
@@ -99,6 +108,14 @@ void MapCopy::AddLocation(ShardId shard, pb::RouteUpdate& update) const {
 const pb::GroupObservation& MapCopy::GetObservation(ShardId shard) const {
   const pb::GroupRecord* record = map_.FindGroup(shard);
   return record == nullptr ? pb::GroupObservation::default_instance() : record->observed();
+}
+
+RequiredEntry MapCopy::GetRequiredEntry(ShardId shard) const {
+  if (map_.GetFeatureVersion() < kLineageFeatureVersion) return {};
+  const pb::GroupObservation& observation = GetObservation(shard);
+  const RequiredEntry entry{observation.term(), observation.applied_index()};
+  // After a rollback of the logs but not of the map, no controller ever updates this entry.
+  return HasConflict() && fork_state_->HasReplacedEntry(shard, entry) ? RequiredEntry() : entry;
 }
 
 std::optional<uint64_t> MapCopy::FindMinSpareMemoryBytes() const {

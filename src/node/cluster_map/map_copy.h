@@ -6,6 +6,7 @@
 #include "controller/cluster_map.h"
 #include "node/cluster_map/relay_tree.h"
 #include "node/cluster_map/route_indexer.h"
+#include "protocol/required_entry.h"
 #include "routing/cluster_view.h"
 #include "runtime/cluster_time.h"
 #include "runtime/event_loop.h"
@@ -21,6 +22,14 @@ class MapCopy final : public ClusterView {
   // Returns the address to give to clients, which may be newer than the record's, or an empty
   // string if they must not use the node.
   using AddressFinder = std::function<std::string(const pb::NodeRecord&)>;
+
+  class ForkState {
+   public:
+    virtual ~ForkState() = default;
+    virtual bool HasMapConflict() const = 0;
+    // True if the local replica of `shard` follows a leader that lacks `entry`.
+    virtual bool HasReplacedEntry(ShardId shard, RequiredEntry entry) const = 0;
+  };
 
   MapCopy(EventLoop& loop, const ClusterTime& time, uint64_t hash_seed, size_t relay_fan_out,
           LeaderFinder find_local_leader, AddressFinder find_address)
@@ -47,6 +56,11 @@ class MapCopy final : public ClusterView {
   // The controller may lack the space to record it in the map.
   void SetLocalSpaceLevel(uint32_t level) { local_space_level_ = level; }
 
+  // Requires nothing below feature version 6.
+  RequiredEntry GetRequiredEntry(ShardId shard) const;
+
+  void SetForkState(const ForkState& state) { fork_state_ = &state; }
+
   std::optional<pb::Route> FindRoute(const RouteKey& key) const override;
   const RouteFeed& GetRouteFeed() const override { return route_feed_; }
   ShardId GetShardCount() const override { return map_.GetShardCount(); }
@@ -61,6 +75,7 @@ class MapCopy final : public ClusterView {
   void AddLocations(ShardId shard, pb::RouteUpdate& update) const override;
 
  private:
+  bool HasConflict() const { return fork_state_ != nullptr && fork_state_->HasMapConflict(); }
   void IndexNodes();
   void AddLocation(ShardId shard, pb::RouteUpdate& update) const;
 
@@ -69,6 +84,7 @@ class MapCopy final : public ClusterView {
   const uint64_t hash_seed_;
   const LeaderFinder find_local_leader_;
   const AddressFinder find_address_;
+  const ForkState* fork_state_ = nullptr;
   ClusterMap map_;
   uint32_t local_space_level_ = 0;
   uint32_t max_space_level_ = 0;  // Of the nodes that are up in the map.

@@ -21,11 +21,13 @@ void HotReads::HandleMessage(NodeId sender, const Address& sender_address,
   const auto shard = static_cast<ShardId>(reader.ReadBoundedVarint(kMaxShard));
   const uint64_t batch_id = reader.ReadVarint();
   const BatchKind kind = BatchKind::Decode(reader);
-  const std::string_view frame = reader.remaining();
+  std::string_view frame = reader.remaining();
   if (frame.empty()) return;
   if (type == HotReadMessage::kBatchReply) {
     return relay_.HandleBatchReply(sender, shard, batch_id, kind, frame);
   }
+  // The relay would pass a refusal on. It sends fewer batches to a silent replica.
+  if (history_check_.ReplicaLacksEntry(shard, RemoveFramePrefix(frame)) || frame.empty()) return;
   const ClientOrigin origin = port_.CreateOrigin({sender, shard, batch_id, kind}, sender_address);
   if (Replica* replica = replicas_.FindReplica(shard))
     return replica->HandleReadBatch(origin, frame, kind.is_scan);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/client_history_check.h"
 #include "node/read_relay/batch_reply_port.h"
 #include "node/read_relay/hot_shard_monitor.h"
 #include "node/read_relay/read_relay.h"
@@ -10,9 +11,11 @@ namespace ridgeway {
 class HotReads {
  public:
   HotReads(EventLoop& loop, BatchReplyPort& port, PeerMessenger& messenger, MapCopy& cluster,
-           LocalReplicas& replicas, uint64_t hash_seed, double hot_read_rate)
+           LocalReplicas& replicas, ClientHistoryCheck& history_check, uint64_t hash_seed,
+           double hot_read_rate)
       : port_(port),
         replicas_(replicas),
+        history_check_(history_check),
         relay_(loop, port, messenger, cluster, hash_seed, metrics_,
                GetRequestQueueBytes(replicas.memory_limit_bytes())),
         monitor_(loop, messenger, cluster, replicas, hot_read_rate) {}
@@ -35,6 +38,7 @@ class HotReads {
  private:
   BatchReplyPort& port_;
   LocalReplicas& replicas_;
+  ClientHistoryCheck& history_check_;
   HotReadMetrics metrics_;
   ReadRelay relay_;
   HotShardMonitor monitor_;

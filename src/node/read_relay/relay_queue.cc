@@ -86,9 +86,11 @@ void RelayQueue::SendBatch() {
   if (batch.unanswered_count > batch.reads.GetRequestCount()) RIDGEWAY_COVER("relay.deduplicated");
   ++context_.metrics.batch_count;
   context_.metrics.batched_request_count += batch.reads.GetRequestCount();
+  std::string frame;
+  AppendFramePrefix(context_.cluster.GetRequiredEntry(shard_), frame);
+  frame += batch.reads.frame();
   SendHotReadMessage(context_.messenger, ChooseReplica(), PeerPriority::kDatagram,
-                     HotReadMessage::kBatch, {shard_, batch_id, kind_.Encode()},
-                     batch.reads.frame());
+                     HotReadMessage::kBatch, {shard_, batch_id, kind_.Encode()}, frame);
 }
 
 // Replicas are chosen round-robin, but a slow or unresponsive one gets no more batches than the

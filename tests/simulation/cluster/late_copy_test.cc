@@ -2,6 +2,7 @@
 // answer from another node.
 
 #include "client/control.h"
+#include "protocol/required_entry.h"
 #include "simulation/cluster/cluster_fixture.h"
 
 namespace ridgeway::simulation {
@@ -39,7 +40,9 @@ class LateCopyTest : public ClusterFixture {
   Copies Execute(const pb::ControlRequest& request, size_t delivered_count = SIZE_MAX) {
     Copies copies;
     simulator_.GetNetwork().SetFilter([&](const Message& message) {
-      ByteReader reader(message.bytes);
+      std::string_view requests = message.bytes;
+      RemoveFramePrefix(requests);
+      ByteReader reader(requests);
       Request frame;
       if (message.kind != MessageKind::kClientRequest || !DecodeRequest(reader, frame) ||
           frame.operation != Operation::kControl) {

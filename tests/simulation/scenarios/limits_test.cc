@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "protocol/required_entry.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ridgeway::simulation {
@@ -60,8 +61,10 @@ class RetryLimitTest : public testing::Test {
   // The clients then leave their results behind, as killed ones do.
   void DropReleases() {
     test_.simulator().GetNetwork().SetFilter([](const Message& message) {
+      std::string_view frame = message.bytes;
+      RemoveFramePrefix(frame);
       return message.kind != MessageKind::kClientRequest ||
-             static_cast<Operation>(message.bytes[0]) != Operation::kReleaseResults;
+             static_cast<Operation>(frame[0]) != Operation::kReleaseResults;
     });
   }
 
