@@ -89,3 +89,20 @@ followers, whose new send intervals prolonged the recovery by up to 0.7 s. Every
 and are no more than a typical node's. A flood still starts a plan at once. The cost: a moderately hot shard waits up to 1.5 s longer after such an overload.
 
 Even without a plan, the last calls that wait for a send interval end about 1.9 s after the overload, and the test measures from 2 s.
+
+## Two tests that had passed by chance
+
+Seven more bytes in each frame failed two cases of `CollapseTest`. With other seeds, both had failed before too.
+
+`QueuesOnAllNodesStartNoPlan` had a plan in 1 of 8 seeds. Under saturation the normal rate is capped by the capacity, so a node with a typical load exceeded it. A queue now starts a plan only on a node that is busier than its peers too. One seed of eight still has a plan, from the rate detector at the start of all load.
+
+`QueueOfOneShardNearCapacityIsSpreadAtOnce` needs a hot p99 under 20 ms. The three replicas together were 97% busy, so the plan left the leader saturated. It passed only if the clients' marks drained the queue before it reached the 11 ms of a hedge.
+
+| Variant | Seeds that pass |
+| --- | --- |
+| Before | 2 of 8 |
+| No marks from a hot shard; marks of 100 ms; ignoring marks for a hot shard | 2, 1 and 0 of 6 |
+| A leader with a backlog gets no share, even without relays | 3 of 6 |
+| **The plan takes its rate from the queue's arrival times,** 37,000/s instead of the lagging average of 28,000 | 4 of 8 |
+| That, and followers are filled to 95%; to 100% | 4; 6 of 8 |
+| **That, and a plan that a queue has started uses relays as soon as the followers are full** | 8 of 8, with at most 13.4 ms |

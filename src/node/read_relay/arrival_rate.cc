@@ -53,9 +53,13 @@ Duration ArrivalRate::GetBacklogAge(TimePoint now) const {
   return backlog_ && backlog_->count >= kMinBacklogCount ? now - backlog_->start_time : 0ns;
 }
 
+bool ArrivalRate::IsBacklogLarge() const {
+  return backlog_ &&
+         backlog_->count >= kMinBacklogCount + long_term_rate_ * ToSeconds(kMaxStall / 4);
+}
+
 double ArrivalRate::GetBacklogRate() const {
-  if (!backlog_ || backlog_->count < kMinBacklogCount + long_term_rate_ * ToSeconds(kMaxStall / 4))
-    return 0;
+  if (!backlog_) return 0;
   return backlog_->count /
          ToSeconds(std::max(backlog_->last_arrival - backlog_->start_time, kMinBacklogDelay / 5));
 }

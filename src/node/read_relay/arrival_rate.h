@@ -42,9 +42,10 @@ class ArrivalRate {
   // True if the last frame of the last interval had waited in a queue.
   bool HasBacklog() const { return backlog_.has_value(); }
   // The rate at which the frames of that queue have arrived. Unlike rate(), it shows a rise of any
-  // size after one interval. Returns 0 without a queue, or if chance or a stall of the network
-  // could explain it.
+  // size after one interval. Returns 0 without a queue.
   double GetBacklogRate() const;
+  // False if chance or a stall of the network could explain that rate.
+  bool IsBacklogLarge() const;
   // How long that queue has lasted. Returns 0 without one, or if it has had only a few frames.
   Duration GetBacklogAge(TimePoint now) const;
 

@@ -82,7 +82,7 @@ class HotShardMonitor {
   bool IsInGeneralOverload() const;
   void DetectQueuedShard(TimePoint now);
   void DetectHotShard(TimePoint now);
-  HotState& StartPlan(ShardId shard, ShardLoad& load, double rise, TimePoint now);
+  HotState& StartPlan(ShardId shard, ShardLoad& load, double rise, TimePoint now, bool had_queue);
   void ReviewPlan(ShardId shard, ShardLoad& load, HotState& hot, TimePoint now);
   static bool ExcludeSilentTargets(const ShardLoad& load, HotState& hot, TimePoint now);
   void PublishPlan(ShardId shard, HotState& hot, double read_rate, TimePoint now);

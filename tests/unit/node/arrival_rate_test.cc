@@ -48,8 +48,9 @@ TEST_F(ArrivalRateTest, GrowingQueueShowsTheOfferedRate) {
 }
 
 TEST_F(ArrivalRateTest, BacklogShowsAFloodAfterOneInterval) {
-  EXPECT_EQ(rate_.GetBacklogRate(), 0);
+  EXPECT_FALSE(rate_.IsBacklogLarge());
   RunIntervals(1, 2000, 8ms);
+  EXPECT_TRUE(rate_.IsBacklogLarge());
   EXPECT_NEAR(rate_.GetBacklogRate(), 1'000'000, 1000);
   RunIntervals(1, 100, -8ms);
   EXPECT_FALSE(rate_.HasBacklog());
@@ -59,7 +60,7 @@ TEST_F(ArrivalRateTest, BacklogOfAStalledNetworkIsNoFlood) {
   RunIntervals(15, 0);
   RunIntervals(3, 200, 10ms);
   EXPECT_TRUE(rate_.HasBacklog());
-  EXPECT_EQ(rate_.GetBacklogRate(), 0);
+  EXPECT_FALSE(rate_.IsBacklogLarge());
 }
 
 TEST_F(ArrivalRateTest, DrainingQueueIsNoRise) {
