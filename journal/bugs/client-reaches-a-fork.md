@@ -9,7 +9,7 @@ A rolled-back node can be the quorum of an old membership, and also a voter in t
 | A seed's referral | One new client in three, with three nodes |
 | A hedge or a retry, since the node is in the shard's location | Every client |
 | A later route query or admin request, which goes to any known node | Every client |
-| The host's cache, after a client with the fork as its seed | Every new client of that host |
+| The host's cache, after a client has reached the fork | Every new client of that host with the same seeds |
 
 ## Options
 
@@ -33,7 +33,6 @@ The entry is a prefix of the frame and no field of a request, so nothing is logg
 - A replica that only lags is refused too. Otherwise a fork's replica would queue a read before its election, and answer it afterward.
 - The first version failed `test_old_disks.py`: two nodes whose logs were rolled back kept the later map, so no leader had its entries, and no controller updated it. During a conflict, such a node now requires nothing. That replaces a client's entry only if it has asked the seeds.
 - A [relay](../../docs/hot-reads.md) names the entry of its own map in each batch. During a conflict, it serves only clients with that same entry.
-- Routes in the host's cache belong to one set of seeds.
 
 ## What remains
 

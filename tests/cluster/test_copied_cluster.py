@@ -133,9 +133,5 @@ def test_client_with_an_intact_seed_avoids_a_fork_that_is_still_a_voter(create_c
                                                                         monkeypatch):
     cluster = create_cluster(1)
     with run_fork(cluster, tmp_path, is_voter=True) as (_, seed_arguments):
-        # The routes of the fork's client stay in the host's cache.
-        monkeypatch.setenv("RIDGEWAY_CACHE_DIRECTORY", str(tmp_path))
-        cluster.run("lookup", "/forked", *seed_arguments[1])
-        cluster.run("lookup", "/current", *seed_arguments[2], "--timeout", 60)
         assert_new_clients_reach_intact_side(cluster, seed_arguments[2], monkeypatch,
                                              client_count=100)

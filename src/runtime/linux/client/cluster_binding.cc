@@ -35,6 +35,10 @@ uint64_t HashSeeds(const SeedAddresses& seeds) {
   return hash;
 }
 
+std::string GetClusterRecordName(const ClusterLabel& label, std::string_view name) {
+  return fmt::format("{:016x}-{}", label.cluster_id, name);
+}
+
 }  // namespace
 
 void BindProcessToOneCluster() { is_process_bound = true; }
@@ -95,19 +99,12 @@ uint64_t ClusterBinding::GetRequiredClusterId() const {
   return inherited_id != ClusterLabel::kNoCluster ? inherited_id : process_cluster_id.load();
 }
 
-// Other seeds may be part of a fork of the same cluster.
-std::string ClusterBinding::GetRecordName(std::string_view name) const {
-  const SeedResolver* const seeds = shared_survey_.seeds();
-  const uint64_t seed_hash = seeds != nullptr ? HashSeeds(seeds->GetAddresses()) : 0;
-  return fmt::format("{:016x}-{}", label_.cluster_id ^ seed_hash, name);
-}
-
 std::optional<HostCache::Record> ClusterBinding::Load(std::string_view name) {
-  return host_cache_->Load(GetRecordName(name));
+  return host_cache_->Load(GetClusterRecordName(label_, name));
 }
 
 void ClusterBinding::Store(std::string_view name, std::string_view value) {
-  host_cache_->Store(GetRecordName(name), value);
+  host_cache_->Store(GetClusterRecordName(label_, name), value);
 }
 
 std::unique_ptr<HostCache::Lock> ClusterBinding::TryLock(Duration max_hold_time) {

@@ -92,8 +92,7 @@ class ClusterBinding final : private HostCache {
 
   void SetHostCache(HostCache& host_cache) { host_cache_ = &host_cache; }
 
-  // Returns the part of the host's cache that belongs to label() and the seeds, or null without a
-  // cache.
+  // Returns the part of the host's cache that belongs to label(), or null without a cache.
   HostCache* GetClusterCache() { return host_cache_ != nullptr ? this : nullptr; }
 
  private:
@@ -106,7 +105,6 @@ class ClusterBinding final : private HostCache {
     Duration age{};
   };
 
-  std::string GetRecordName(std::string_view name) const;
   std::optional<Record> Load(std::string_view name) override;
   void Store(std::string_view name, std::string_view value) override;
   std::unique_ptr<Lock> TryLock(Duration max_hold_time) override;
