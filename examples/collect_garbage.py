@@ -4,10 +4,14 @@
 Run any number of collectors, and kill them at any time: a batch that is not acknowledged is
 delivered again. Here, the files STORAGE_DIRECTORY/SERVER/OBJECT stand for the storage servers.
 STORAGE_DIRECTORY may also be the directory of the fsspec file system's object store.
+The data of clones also needs the sweep, which this runs if `ridgeway` is on the PATH.
 """
+
+from __future__ import annotations
 
 import argparse
 import logging
+import subprocess
 import time
 from pathlib import Path
 
@@ -29,18 +33,33 @@ def collect_batch(client: ridgeway.Client, storage_directory: Path) -> int:
     return len(batch.locations)
 
 
+def sweep_shared_locations(config_path: str | None) -> None:
+    """Queues the locations that the last of their shared files has released."""
+    subprocess.run(["ridgeway", *(["--config", config_path] if config_path else []), "garbage",
+                    "sweep"], check=True, stdout=subprocess.DEVNULL)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("storage_directory", type=Path)
     parser.add_argument("--config", help="client.toml; default: $RIDGEWAY_CONFIG")
     parser.add_argument("--exit-when-empty", action="store_true")
+    parser.add_argument("--sweep-interval", type=float, default=3600, metavar="SECONDS",
+                        help="one collector of a cluster is enough to sweep; 0 for never")
     arguments = parser.parse_args()
     if not arguments.storage_directory.is_dir():
         parser.error(f"{arguments.storage_directory} is not a directory")
 
     client = ridgeway.Client(arguments.config)
     freed_count = 0
+    next_sweep_time = time.monotonic()
     while True:
+        if arguments.sweep_interval > 0 and time.monotonic() >= next_sweep_time:
+            try:
+                sweep_shared_locations(arguments.config)
+            except (OSError, subprocess.CalledProcessError) as error:
+                logging.warning("shared locations wait for the next sweep: %s", error)
+            next_sweep_time = time.monotonic() + arguments.sweep_interval
         try:
             location_count = collect_batch(client, arguments.storage_directory)
         except (ridgeway.UnavailableError, ridgeway.OutcomeUnknownError) as error:

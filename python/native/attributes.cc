@@ -72,6 +72,11 @@ bool SetAttribute(std::string_view name, py::handle value, Attributes& attribute
     if (!value.is_none()) attributes.layout = ToLayout(value);
   } else if (name == "link_target") {
     if (!value.is_none()) attributes.link_target = ToPath(value).bytes;
+  } else if (name == "shared") {
+    if (!value.is_none() && !PyBool_Check(value.ptr())) {
+      throw py::type_error("shared must be a bool, not " + Describe(value));
+    }
+    attributes.is_shared = value.ptr() == Py_True;
   } else {
     return false;
   }
@@ -79,8 +84,8 @@ bool SetAttribute(std::string_view name, py::handle value, Attributes& attribute
 }
 
 Attributes ToAttributes(const py::tuple& values) {
-  static constexpr std::array<std::string_view, 6> kNames = {
-      "mode", "uid", "gid", "user_attributes", "layout", "link_target"};
+  static constexpr std::array<std::string_view, 7> kNames = {
+      "mode", "uid", "gid", "user_attributes", "layout", "link_target", "shared"};
   Attributes attributes;
   for (size_t index = 0; index < std::min(values.size(), kNames.size()); ++index) {
     const py::handle value = PyTuple_GET_ITEM(values.ptr(), index);

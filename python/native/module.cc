@@ -173,6 +173,14 @@ py::object Rename(Backend& backend, py::handle source, py::handle destination, b
       });
 }
 
+py::object CloneTree(Backend& backend, py::handle source, py::handle destination) {
+  return ExecuteOnPath(
+      backend, source,
+      [destination = ToPath(destination)](auto& client, const auto& path, auto done) {
+        client.CloneTree(path, destination.bytes, std::move(done));
+      });
+}
+
 py::object Delete(Backend& backend, py::handle path_object, py::handle if_version) {
   const DeleteOptions options{ToOptionalUnsigned(if_version, "if_version")};
   return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
@@ -364,6 +372,7 @@ PYBIND11_MODULE(_native, module) {
       .def("seal_tree", ExecuteMethod<&AsyncClient::SealTree>)
       .def("unseal_tree", ExecuteMethod<&AsyncClient::UnsealTree>)
       .def("get_seal", ExecuteMethod<&AsyncClient::GetSeal>)
+      .def("clone_tree", CloneTree)
       .def("lookup_many", LookupMany)
       .def("create_many", WriteMany<ToNewFiles, MakeCreateBatch>)
       .def("update_many", WriteMany<ToFileUpdates, MakeUpdateBatch>)

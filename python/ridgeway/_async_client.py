@@ -112,10 +112,11 @@ class AsyncClient(BaseClient[_Connection]):
                      mtime_ns: int | None = None, replace: bool = False, *,
                      if_version: int | None = None, mode: int | None = None, uid: int | None = None,
                      gid: int | None = None, user_attributes: UserAttributes = None,
-                     layout: LayoutArgument = None, link_target: Path | None = None) -> Entry:
-        return await self._run_operation(AsyncBackend.create, path, size, locations, mtime_ns,
-                                         replace, if_version,
-                                         (mode, uid, gid, user_attributes, layout, link_target))
+                     layout: LayoutArgument = None, link_target: Path | None = None,
+                     shared: bool = False) -> Entry:
+        return await self._run_operation(
+            AsyncBackend.create, path, size, locations, mtime_ns, replace, if_version,
+            (mode, uid, gid, user_attributes, layout, link_target, shared or None))
 
     async def create_symlink(self, path: Path, target: Path, replace: bool = False) -> Entry:
         return await self.create(path, replace=replace, link_target=os.fspath(target))
@@ -136,10 +137,10 @@ class AsyncClient(BaseClient[_Connection]):
                      mtime_ns: int | None = None, if_version: int | None = None, *,
                      mode: int | None = None, uid: int | None = None, gid: int | None = None,
                      user_attributes: UserAttributes = None, layout: LayoutArgument = None,
-                     link_target: Path | None = None) -> Entry:
-        return await self._run_operation(AsyncBackend.update, path, size, locations, mtime_ns,
-                                         if_version,
-                                         (mode, uid, gid, user_attributes, layout, link_target))
+                     link_target: Path | None = None, shared: bool = False) -> Entry:
+        return await self._run_operation(
+            AsyncBackend.update, path, size, locations, mtime_ns, if_version,
+            (mode, uid, gid, user_attributes, layout, link_target, shared or None))
 
     async def update_many(self, updates: Iterable[FileUpdate]) -> List[Entry | OSError]:
         return await self._run_operation(AsyncBackend.update_many, updates)
@@ -197,6 +198,9 @@ class AsyncClient(BaseClient[_Connection]):
 
     async def get_seal(self, path: Path) -> int | None:
         return await self._run_operation(AsyncBackend.get_seal, path)
+
+    async def clone_tree(self, source: Path, destination: Path) -> DiskUsage:
+        return await self._run_operation(AsyncBackend.clone_tree, source, destination)
 
     async def set_quota(self, path: Path, entries: int | None = None,
                         bytes: int | None = None) -> Quota:

@@ -48,13 +48,15 @@ class Client(BaseClient[_native.BlockingBackend]):
                mtime_ns: int | None = None, replace: bool = False, *,
                if_version: int | None = None, mode: int | None = None, uid: int | None = None,
                gid: int | None = None, user_attributes: UserAttributes = None,
-               layout: LayoutArgument = None, link_target: Path | None = None) -> Entry:
+               layout: LayoutArgument = None, link_target: Path | None = None,
+               shared: bool = False) -> Entry:
         """Creates a file in an existing directory. Only `replace` accepts an existing file.
 
         With `if_version`, the replaced file must exist and have that version.
         """
-        return self._get_connection().create(path, size, locations, mtime_ns, replace, if_version,
-                                             (mode, uid, gid, user_attributes, layout, link_target))
+        return self._get_connection().create(
+            path, size, locations, mtime_ns, replace, if_version,
+            (mode, uid, gid, user_attributes, layout, link_target, shared or None))
 
     def create_symlink(self, path: Path, target: Path, replace: bool = False) -> Entry:
         """Creates a file whose `link_target` is `target`, which need not exist."""
@@ -86,13 +88,14 @@ class Client(BaseClient[_native.BlockingBackend]):
                mtime_ns: int | None = None, if_version: int | None = None, *,
                mode: int | None = None, uid: int | None = None, gid: int | None = None,
                user_attributes: UserAttributes = None, layout: LayoutArgument = None,
-               link_target: Path | None = None) -> Entry:
+               link_target: Path | None = None, shared: bool = False) -> Entry:
         """Changes an entry and raises its version. A size, locations or attribute of None is kept.
 
-        `user_attributes` replace all earlier ones.
+        `user_attributes` replace all earlier ones. `shared` sets `is_shared`, which nothing clears.
         """
-        return self._get_connection().update(path, size, locations, mtime_ns, if_version,
-                                             (mode, uid, gid, user_attributes, layout, link_target))
+        return self._get_connection().update(
+            path, size, locations, mtime_ns, if_version,
+            (mode, uid, gid, user_attributes, layout, link_target, shared or None))
 
     def update_many(self, updates: Iterable[FileUpdate]) -> List[Entry | OSError]:
         """Changes independent files. Each item is a path and a dict of the arguments of `update`.
@@ -178,6 +181,13 @@ class Client(BaseClient[_native.BlockingBackend]):
     def get_seal(self, path: Path) -> int | None:
         """Returns the id of the seal of `path` or of one of its ancestors."""
         return self._get_connection().get_seal(path)
+
+    def clone_tree(self, source: Path, destination: Path) -> DiskUsage:
+        """Copies a sealed directory atomically, without its data. The files of both become shared.
+
+        The timeout applies to each request. Returns the totals of the copy.
+        """
+        return self._get_connection().clone_tree(source, destination)
 
     def set_quota(self, path: Path, entries: int | None = None, bytes: int | None = None) -> Quota:
         """Limits all that is below a directory. A limit of None is kept. Needs the admin role."""

@@ -208,6 +208,12 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         self._check_writable(path)
         self.client.update(self.client.resolve_path(self._strip_protocol(path)), mode=mode)
 
+    def clone_tree(self, source: str, destination: str) -> None:
+        """Copies a sealed directory without its data. See Client.clone_tree."""
+        self._check_writable(destination)
+        self.client.clone_tree(self.client.resolve_path(self._strip_protocol(source)),
+                               self._strip_protocol(destination))
+
     def _find_info(self, path: str) -> dict[str, Any]:
         """Returns info(path), or an empty dictionary if `path` does not exist."""
         try:
@@ -508,7 +514,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         super().copy(path1, path2, recursive, *arguments, **options)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
-        """Copies the bytes, because a location has only one owner."""
+        """Copies the bytes, because only the files of a sealed tree can be cloned."""
         self._check_writable(path2)
         try:
             contents = self._get_contents(path1)

@@ -152,7 +152,8 @@ Result<std::string> EncodeAttributes(const Attributes& attributes) {
       .flags = (attributes.mode ? kMode : 0U) | (attributes.uid ? kUid : 0U) |
                (attributes.gid ? kGid : 0U) | (attributes.link_target ? kLinkTarget : 0U) |
                (attributes.layout ? kLayout : 0U) |
-               (attributes.user_attributes ? kUserAttributes : 0U),
+               (attributes.user_attributes ? kUserAttributes : 0U) |
+               (attributes.is_shared ? kShared : 0U),
       .mode = attributes.mode.value_or(0),
       .uid = attributes.uid.value_or(0),
       .gid = attributes.gid.value_or(0),
@@ -190,6 +191,7 @@ Attributes DecodeAttributes(std::string_view block) {
   if (fields.Has(kGid)) attributes.gid = fields.gid;
   if (fields.Has(kLinkTarget)) attributes.link_target = fields.link_target;
   if (fields.Has(kLayout)) attributes.layout = fields.layout;
+  attributes.is_shared = fields.Has(kShared);
   if (fields.Has(kUserAttributes)) attributes.user_attributes.emplace();
   for (ByteReader reader(fields.user_attributes); !reader.empty();) {
     const std::string_view name = reader.ReadBytes();

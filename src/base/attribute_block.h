@@ -33,7 +33,7 @@ struct AttributeFields {
     kSeal = 128,           // The directory is the root of a sealed tree.
 
     kFileFlags = kLinkTarget | kLayout | kShared,
-    kSettableFlags = kShared - 1,  // By a request.
+    kSettableFlags = kSeal - 1,  // By a request.
     kAllFlags = 2 * kSeal - 1,
   };
 

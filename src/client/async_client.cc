@@ -131,9 +131,11 @@ void StartEntryWrite(ClientCore& core, Call& call, ResultCallback<Entry> done) {
     if (entry.ok() && call.request.operation == Operation::kCreate) {
       entry->locations = std::move(call.request.locations);
       if (call.request.extensions.Has(kAttributesExtension)) {
-        entry->attribute_block =
-            AttributeFields::ParseValid(*call.request.extensions.GetField(kAttributesExtension))
-                .Encode();
+        // The reply has only an inherited kShared.
+        AttributeFields fields =
+            AttributeFields::ParseValid(*call.request.extensions.GetField(kAttributesExtension));
+        fields.Merge(AttributeFields::ParseValid(entry->attribute_block));
+        entry->attribute_block = fields.Encode();
       }
     }
     call.entry_callback(std::move(entry));

@@ -187,6 +187,11 @@ Result<std::optional<uint64_t>> Client::GetSeal(std::string_view path) {
       [&](AsyncClient& client, const auto& done) { client.GetSeal(path, done); });
 }
 
+Result<DiskUsage> Client::CloneTree(std::string_view source, std::string_view destination) {
+  return driver_->Await<Result<DiskUsage>>(
+      [&](AsyncClient& client, const auto& done) { client.CloneTree(source, destination, done); });
+}
+
 Result<Quota> Client::SetQuota(std::string_view path, const QuotaLimits& limits) {
   return driver_->Await<Result<Quota>>(
       [&](AsyncClient& client, const auto& done) { client.SetQuota(path, limits, done); });

@@ -33,7 +33,8 @@ EntryStore::EntryStore(const EntryTree& tree, const pb::NamespaceState& state)
       removed_garbage_(DecodeGarbage(state.removed_garbage())),
       migrated_garbage_(DecodeGarbage(state.migrated_garbage())),
       released_garbage_(DecodeGarbage(state.released_garbage())),
-      garbage_queue_(state.garbage_queue()) {}
+      garbage_queue_(state.garbage_queue()),
+      candidate_queue_(state.candidate_queue()) {}
 
 std::optional<DirectoryCache::Directory> EntryStore::CacheDirectory(
     const EntryLookup& lookup) const {
@@ -77,31 +78,54 @@ void EntryStore::AddGarbage(GarbageKind kind, const EntryRange& entries, EntryId
   (kind == GarbageKind::kMigrated ? migrated_garbage_ : removed_garbage_).push_back({entries});
 }
 
-void EntryStore::ReleaseLocations(std::span<const Location> old_locations,
-                                  std::span<const Location> new_locations) {
-  if (garbage_queue_.is_enabled()) QueueLocations(old_locations, new_locations);
+void EntryStore::ReleaseLocations(const Entry& file, std::span<const Location> kept) {
+  if (garbage_queue_.is_enabled()) QueueLocations(file, kept);
 }
 
-void EntryStore::QueueLocations(std::span<const Location> old_locations,
-                                std::span<const Location> new_locations) {
-  if (new_locations.empty() || IsBugInjected("garbage_includes_kept_locations")) {
-    return garbage_queue_.Push(old_locations, tree_);
+void EntryStore::QueueLocations(const Entry& file, std::span<const Location> kept) {
+  const auto push_locations = [&](std::span<const Location> locations) {
+    file.is_shared() ? candidate_queue_.Push(locations, tree_)
+                     : garbage_queue_.Push(locations, tree_);
+  };
+  if (kept.empty() || IsBugInjected("garbage_includes_kept_locations")) {
+    return push_locations(file.locations);
   }
-  garbage_queue_.Push(SubtractLocations(old_locations, new_locations), tree_);
+  push_locations(SubtractLocations(file.locations, kept));
+}
+
+size_t EntryStore::SweepCandidates(uint64_t first_sequence, uint64_t end_sequence,
+                                   absl::FunctionRef<bool(uint64_t)> is_unreferenced) {
+  std::vector<Location> garbage;
+  candidate_queue_.Scan(first_sequence, end_sequence, tree_,
+                        [&](uint64_t sequence, std::span<const Location> locations) {
+                          for (const Location& location : locations) {
+                            if (is_unreferenced(sequence++)) garbage.push_back(location);
+                          }
+                          return true;
+                        });
+  candidate_queue_.Remove(first_sequence, end_sequence, tree_);
+  garbage_queue_.Push(garbage, tree_);
+  return garbage.size();
 }
 
 size_t EntryStore::ReleaseChildren(const EntryRange& entries, size_t max_cost, size_t& cost) {
   RIDGEWAY_COVER("garbage.tree_released");
   std::vector<Location> released;
+  std::vector<Location> candidates;
   size_t child_count = 0;
   tree_.Scan({entries.directory, entries.range.first}, entries.range.last,
              [&](const EntryKey&, const StoredEntry& entry) {
                const std::vector<Location>& locations = entry.attributes.locations;
-               released.insert(released.end(), locations.begin(), locations.end());
+               std::vector<Location>& target =
+                   entry.attributes.is_shared() && !IsBugInjected("purge_frees_shared_locations")
+                       ? candidates
+                       : released;
+               target.insert(target.end(), locations.begin(), locations.end());
                cost += locations.size();
                return cost + ++child_count < max_cost;
              });
   garbage_queue_.Push(released, tree_);
+  candidate_queue_.Push(candidates, tree_);
   return child_count;
 }
 
@@ -148,6 +172,9 @@ void EntryStore::SaveGarbage(pb::NamespaceState& state) const {
   EncodeGarbage(migrated_garbage_, *state.mutable_migrated_garbage());
   EncodeGarbage(released_garbage_, *state.mutable_released_garbage());
   *state.mutable_garbage_queue() = garbage_queue_.SaveState();
+  if (candidate_queue_.next_sequence() > 0) {
+    *state.mutable_candidate_queue() = candidate_queue_.SaveState();
+  }
 }
 
 }  // namespace ridgeway

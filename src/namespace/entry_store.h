@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "namespace/candidate_queue.h"
 #include "namespace/directory_cache.h"
 #include "namespace/garbage_queue.h"
 #include "protocol/namespace.pb.h"
@@ -34,9 +35,10 @@ class EntryStore {
 
   const EntryTree& tree() const { return tree_; }
 
-  // Without the records of the garbage queue.
+  // Without the records of the two queues.
   uint64_t GetEntryCount() const {
-    return tree_.entry_count() - garbage_queue_.header().record_count();
+    return tree_.entry_count() - garbage_queue_.header().record_count() -
+           candidate_queue_.record_count();
   }
 
   const DirectoryCache& directory_cache() const { return directory_cache_; }
@@ -72,12 +74,20 @@ class EntryStore {
   GarbageQueue& garbage_queue() { return garbage_queue_; }
   const GarbageQueue& garbage_queue() const { return garbage_queue_; }
 
-  // Queues those of `old_locations` that `new_locations` lacks.
-  void QueueLocations(std::span<const Location> old_locations,
-                      std::span<const Location> new_locations);
+  const CandidateQueue& candidate_queue() const { return candidate_queue_; }
+
+  // Queues those locations of `file` that are not `kept`: as candidates if the file is shared.
+  void QueueLocations(const Entry& file, std::span<const Location> kept);
   // Does so only if the garbage queue is enabled.
-  void ReleaseLocations(std::span<const Location> old_locations,
-                        std::span<const Location> new_locations = {});
+  void ReleaseLocations(const Entry& file, std::span<const Location> kept);
+
+  // Removes the candidates of those sequences. Queues those as garbage whose sequences
+  // `is_unreferenced` accepts, and returns their number.
+  size_t SweepCandidates(uint64_t first_sequence, uint64_t end_sequence,
+                         absl::FunctionRef<bool(uint64_t sequence)> is_unreferenced);
+  void RemoveCandidatesFrom(uint64_t sequence) {
+    candidate_queue_.Remove(sequence, UINT64_MAX, tree_);
+  }
 
   void RemoveQueuedLocations(uint64_t first_sequence, uint64_t end_sequence) {
     garbage_queue_.Remove(first_sequence, end_sequence, tree_);
@@ -100,6 +110,7 @@ class EntryStore {
   std::vector<GarbageRange> migrated_garbage_;
   std::vector<GarbageRange> released_garbage_;
   GarbageQueue garbage_queue_;
+  CandidateQueue candidate_queue_;
 };
 
 }  // namespace ridgeway

@@ -46,6 +46,7 @@ class GarbageQueue {
   // `fence_id` requires `records_start`. See pb::GarbageRequest.
   bool Suspend(std::string_view reason, bool records_start = false, uint64_t fence_id = 0);
   void Resume(std::string_view reason);
+  void CountSuspension() { header_.set_suspension_count(header_.suspension_count() + 1); }
 
   // `fence` is the field of kGarbageFenceExtension.
   bool HasSuspensionWithFence(std::string_view fence) const;

@@ -5,7 +5,6 @@ import json
 import pytest
 import ridgeway
 
-from expected_failure import convert_setup_assertions
 from local_cluster import run_program
 from test_garbage import drain_garbage
 
@@ -102,25 +101,62 @@ def test_mirror_limits_its_removals(cluster, client):
     assert drain_garbage(cluster, client) == list(range(1, 1999))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the input has no end marker")
-def test_mirror_refuses_an_export_without_its_last_line(cluster):
-    with convert_setup_assertions():
-        lines = cluster.run("export", "/m").stdout.splitlines(keepends=True)
-    cluster.run("import", "-", "--mirror", "/m", stdin="".join(lines[:-1]).encode(),
-                expected_status=1)
+def test_mirror_refuses_an_export_that_ends_after_any_line(cluster, client):
+    lines = cluster.run("export", "/m").stdout.splitlines(keepends=True)
+    entries = dict(client.walk("/m"))
+    for line_count in range(1, len(lines)):
+        result = cluster.run("import", "-", "--mirror", "/m", "--max-removals", 100,
+                             stdin="".join(lines[:line_count]).encode(), expected_status=1)
+        assert "lacks its last line" in result.stderr
+    cluster.run("import", "-", "--mirror", "/m", stdin="".join(reversed(lines)).encode())
+    assert dict(client.walk("/m")) == entries
+    cluster.run("import", "-", "--mirror", "/m", "--expected-count", len(lines) - 1,
+                stdin="".join(lines[:-1]).encode())
+    assert set(entries) - set(dict(client.walk("/m"))) == {json.loads(lines[-1])["path"]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only --mirror reads the queue")
+def test_exports_of_equal_trees_have_equal_lines(cluster, create_cluster):
+    exported = cluster.run("export", "/m").stdout
+    other = create_cluster(node_count=1)
+    other.run("import", "-", stdin=exported.encode())
+    assert sorted(other.run("export", "/m").stdout.splitlines()) == sorted(exported.splitlines())
+
+
+@pytest.mark.parametrize("expected_count", [9, 11])
+def test_mirror_refuses_another_record_count(cluster, client, expected_count):
+    files = {f"/m/new/{number}": 100 + number for number in range(10)}
+    result = mirror_files(cluster, files, "--expected-count", expected_count, expected_status=1)
+    assert f"has 10 records instead of {expected_count}" in result.stderr
+    assert [entry.name for entry in client.list("/m")] == ["d"]
+
+
 @pytest.mark.parametrize("arguments", [[], ["--update"]])
-def test_import_creates_no_file_with_a_queued_location(cluster, client, arguments):
-    client.delete("/m/d/1")
-    import_files(cluster, FILES, *arguments, expected_status=None)
-    assert not (drain_garbage(cluster, client) and client.lookup_many(["/m/d/1"])[0])
+def test_import_cancels_the_queued_locations_of_its_input(cluster, client, arguments):
+    client.delete_many(["/m/d/1", "/m/d/9"])
+    import_files(cluster, {path: number for path, number in FILES.items() if number != 9},
+                 *arguments)
+    assert drain_garbage(cluster, client) == [9]
+    assert client.lookup("/m/d/1").locations == [(7, 1)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the input has no age")
-def test_mirror_refuses_a_delivered_location(cluster, client):
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+@pytest.mark.parametrize("arguments", [[], ["--update"], ["--mirror", "/m"]])
+def test_import_refuses_a_delivered_location(cluster, client, arguments, is_acknowledged):
     client.delete("/m/d/1")
-    with convert_setup_assertions():
-        assert drain_garbage(cluster, client) == [1]
-    mirror_files(cluster, FILES, expected_status=1)
+    batch = client.read_garbage()
+    assert batch.locations == [(7, 1)]
+    if is_acknowledged:
+        client.acknowledge_garbage(batch)
+    result = import_files(cluster, FILES, *arguments, expected_status=1)
+    assert "7:1" in result.stderr and "restore" not in result.stderr
+    assert client.lookup_many(["/m/d/1"]) == [None]
+    assert drain_garbage(cluster, client) == ([] if is_acknowledged else [1])
+    import_files(cluster, FILES, *arguments, "--accept-freed-data")
+    assert client.lookup("/m/d/1").locations == [(7, 1)]
+
+
+def test_import_needs_no_admin_role(cluster, client, tmp_path):
+    config_path = cluster.issue_config(tmp_path, "owner", "--write", "/m")
+    run_program("ridgeway", "--config", config_path, "import", "-",
+                stdin=b"path,locations\n/m/new,7:100\n")
+    assert client.lookup("/m/new").locations == [(7, 100)]

@@ -59,7 +59,7 @@ Result<MovedLocations> FindMovedLocations(Session& session, RestoredLocations& l
     const std::string_view directory = GetParentPath(path);
     locations.ObservePath(path, entry);
     for (const Location& location : entry.locations) {
-      if (!locations.HasOnlyOtherOwners(location, path) || original_owners.IsOwner(location, path))
+      if (!locations.IsInConflict(location, path, entry) || original_owners.IsOwner(location, path))
         continue;
       const std::pair key(location.server, location.object);
       if (IsTrashPath(path) && moved.directory_indexes.contains(key)) continue;

@@ -1,5 +1,6 @@
 #include "cli/backup/restore.h"
 
+#include "base/attribute_block.h"
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/injected_bug.h"
@@ -93,7 +94,9 @@ Result<VerifiedBackup> VerifyAndSearch(const BackupReader& backup, const Restore
     const auto visit = [&](const EntryRecord& record) {
       if (is_first_pass) RIDGEWAY_RETURN_IF_ERROR(visit_record(record));
       if (!compares_locations || IsBugInjected("restore_adds_second_owner")) return Status();
-      return visit_owner(GetParentPath(record.path), GetBaseName(record.path), record.locations);
+      return visit_owner(
+          GetParentPath(record.path), GetBaseName(record.path), record.locations,
+          AttributeFields::ParseValid(record.attribute_block).Has(AttributeFields::kShared));
     };
     RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
     RIDGEWAY_ASSIGN_OR_RETURN(counts, VerifyBackup(*source, scope, visit));

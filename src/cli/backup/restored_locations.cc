@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/attribute_block.h"
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/trash_path.h"
@@ -58,8 +59,10 @@ Status WalkNamespace(
 void RestoredLocations::AddFile(const EntryRecord& record) {
   if (record.locations.empty()) return;
   path_hashes_.push_back(HashPath(record.path));
+  const bool is_shared =
+      AttributeFields::ParseValid(record.attribute_block).Has(AttributeFields::kShared);
   for (const Location& location : record.locations) {
-    owners_.push_back({location.object, location.server, path_hashes_.back()});
+    owners_.push_back({location.object, location.server, is_shared, path_hashes_.back()});
   }
 }
 
@@ -87,17 +90,18 @@ void RestoredLocations::MarkCreated(const EntryRecord& record) {
 }
 
 bool RestoredLocations::IsCreated(const Location& location) const {
-  return HasOwner(location,
-                  [&](uint64_t path_hash) { return is_created_[FindFileIndex(path_hash)].load(); });
+  return HasOwner(location, [&](const Owner& owner) {
+    return is_created_[FindFileIndex(owner.path_hash)].load();
+  });
 }
 
 bool RestoredLocations::HasOwner(const Location& location,
-                                 absl::FunctionRef<bool(uint64_t)> matches) const {
+                                 absl::FunctionRef<bool(const Owner&)> matches) const {
   for (auto owner = std::ranges::lower_bound(owners_, Owner{location.object, location.server});
        owner != owners_.end() && owner->object == location.object &&
        owner->server == location.server;
        ++owner) {
-    if (matches(owner->path_hash)) return true;
+    if (matches(*owner)) return true;
   }
   return false;
 }
@@ -127,23 +131,26 @@ void RestoredLocations::ObservePath(std::string_view path, const Entry& entry) {
 Status RestoredLocations::ObserveEntry(std::string_view path, const Entry& entry) {
   ObservePath(path, entry);
   for (const Location& location : entry.locations) {
-    if (HasOnlyOtherOwners(location, path)) return MakeOwnerError(location, path);
+    if (IsInConflict(location, path, entry)) return MakeOwnerError(location, path);
   }
   return Status();
 }
 
 bool RestoredLocations::IsOwner(const Location& location, std::string_view path) const {
   const uint64_t path_hash = HashPath(path);
-  return HasOwner(location, [&](uint64_t owner_hash) { return owner_hash == path_hash; });
+  return HasOwner(location, [&](const Owner& owner) { return owner.path_hash == path_hash; });
 }
 
-bool RestoredLocations::HasOnlyOtherOwners(const Location& location, std::string_view path) const {
-  return HasOwner(location, [](uint64_t) { return true; }) && !IsOwner(location, path);
+bool RestoredLocations::IsInConflict(const Location& location, std::string_view path,
+                                     const Entry& entry) const {
+  return !entry.is_shared() &&
+         HasOwner(location, [](const Owner& owner) { return !owner.is_shared; }) &&
+         !IsOwner(location, path);
 }
 
 bool RestoredLocations::IsRestored(const Location& location) const {
-  return HasOwner(location, [&](uint64_t path_hash) {
-    return !observed_attribute_hashes_.contains(path_hash);
+  return HasOwner(location, [&](const Owner& owner) {
+    return !observed_attribute_hashes_.contains(owner.path_hash);
   });
 }
 

@@ -45,14 +45,15 @@ class RestoredLocations {
   void ObservePath(std::string_view path, const Entry& entry);
 
   // Calls ObservePath. Fails with exists if `entry` has a location that the restore gives only to
-  // other paths.
+  // other paths. See IsInConflict.
   Status ObserveEntry(std::string_view path, const Entry& entry);
 
   // Returns true if the file at `path` has `location`.
   bool IsOwner(const Location& location, std::string_view path) const;
 
-  // Returns true if one of the files has `location`, but the file at `path` does not.
-  bool HasOnlyOtherOwners(const Location& location, std::string_view path) const;
+  // Returns true if one of the files has `location`, but the file at `path` does not, and neither
+  // that file nor the cluster's `entry` at `path` is shared.
+  bool IsInConflict(const Location& location, std::string_view path, const Entry& entry) const;
 
   // Returns true if a file whose path was not observed has `location`.
   bool IsRestored(const Location& location) const;
@@ -75,13 +76,14 @@ class RestoredLocations {
   struct Owner {
     uint64_t object = 0;
     uint32_t server = 0;
+    bool is_shared = false;
     uint64_t path_hash = 0;
 
     auto operator<=>(const Owner&) const = default;  // NOLINT(modernize-use-nullptr)
   };
 
-  // Returns true if `matches` accepts the path hash of a file that has `location`.
-  bool HasOwner(const Location& location, absl::FunctionRef<bool(uint64_t)> matches) const;
+  // Returns true if `matches` accepts a file that has `location`.
+  bool HasOwner(const Location& location, absl::FunctionRef<bool(const Owner&)> matches) const;
 
   // Returns the size of `path_hashes_` if that lacks `path_hash`.
   size_t FindFileIndex(uint64_t path_hash) const;

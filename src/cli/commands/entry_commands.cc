@@ -44,6 +44,7 @@ std::string FormatAttributeLines(const Entry& entry) {
   for (const auto& [name, value] : attributes.user_attributes.value_or(UserAttributes())) {
     text += fmt::format("attribute: {}={}\n", QuoteIfNeeded(name), QuoteIfNeeded(value));
   }
+  if (attributes.is_shared) text += "shared:    yes\n";
   if (const auto seal_id = entry.GetSealId()) text += fmt::format("seal:      {}\n", *seal_id);
   return text;
 }
@@ -185,6 +186,8 @@ Command& AddAttributeOptions(Command& command, UpdateOptions& attributes) {
       .AddInteger<uint64_t>("--if-version", attributes.if_version,
                             "Fail unless the entry exists and has this version")
       .AddInteger<uint64_t>("--size", attributes.size, "The size in bytes")
+      .AddFlag("--shared", attributes.attributes.is_shared,
+               "Other files may have the same locations; nothing clears this")
       .AddParsed("--layout", "LAYOUT", parse_layout, "copies, concatenation or stripes:BYTES")
       .AddParsedList("--location,--locations", "SERVER:OBJECT,...", parse_locations,
                      "The locations, in order; '' for none")

@@ -6,6 +6,7 @@
 #include "cli/garbage/garbage_control.h"
 #include "cli/garbage/queue_start.h"
 #include "cli/garbage/restore_guard.h"
+#include "cli/garbage/sweep.h"
 #include "cli/output.h"
 #include "protocol/garbage_messages.h"
 
@@ -22,6 +23,7 @@ struct GarbageSummary {
   explicit GarbageSummary(const GarbageReplies& queues) : settings(GetNewestSettings(queues)) {
     for (const pb::GarbageReply& queue : queues) {
       location_count += queue.header().location_count();
+      candidate_count += queue.candidate_count();
       for (const std::string& reason : queue.header().suspensions())
         suspensions.insert(QuoteIfNeeded(reason));
       if (queue.error() != 0) unavailable_shards.push_back(queue.shard());
@@ -36,6 +38,7 @@ struct GarbageSummary {
 
   pb::GarbageSettings settings;
   uint64_t location_count = 0;
+  uint64_t candidate_count = 0;
   std::set<std::string> suspensions;
   std::vector<ShardId> unavailable_shards;
   std::vector<ShardId> waiting_shards;
@@ -47,6 +50,10 @@ std::string FormatSummary(const GarbageSummary& summary) {
   std::string text = fmt::format("queue:     {}\ndelay:     {} s\nlocations: {}\n",
                                  summary.settings.enabled() ? "enabled" : "disabled",
                                  summary.settings.delay_s(), summary.location_count);
+  if (summary.candidate_count > 0) {
+    text += fmt::format("locations of shared files that wait for a sweep: {}\n",
+                        summary.candidate_count);
+  }
   const auto append_list = [&](std::string_view label, const auto& items) {
     if (!items.empty()) text += fmt::format("{}: {}\n", label, fmt::join(items, ", "));
   };
@@ -65,6 +72,7 @@ Status RunStatus(Session& session, const GarbageArguments& /*arguments*/) {
   const nlohmann::ordered_json json = {{"enabled", summary.settings.enabled()},
                                        {"delay_s", summary.settings.delay_s()},
                                        {"location_count", summary.location_count},
+                                       {"candidate_count", summary.candidate_count},
                                        {"suspensions", summary.suspensions},
                                        {"unavailable_shards", summary.unavailable_shards},
                                        {"waiting_shards", summary.waiting_shards},
@@ -81,6 +89,16 @@ Status RunEnable(Session& session, const GarbageArguments& arguments) {
 Status RunDisable(Session& session, const GarbageArguments& arguments) {
   RIDGEWAY_RETURN_IF_ERROR(DisableGarbageQueues(session));
   return RunStatus(session, arguments);
+}
+
+Status RunSweep(Session& session, const GarbageArguments& /*arguments*/) {
+  RIDGEWAY_ASSIGN_OR_RETURN(summary, SweepCandidates(session));
+  const nlohmann::ordered_json json = {{"candidate_count", summary.candidate_count},
+                                       {"queued_count", summary.queued_count}};
+  return session.PrintResult(
+      json.dump(),
+      fmt::format("checked {} locations that shared files had released, and queued {}\n",
+                  summary.candidate_count, summary.queued_count));
 }
 
 Status CheckSuspensionExists(Session& session, const std::string& reason) {
@@ -113,6 +131,9 @@ void AddGarbageCommands(Command& root) {
   garbage.AddCommand("disable", "Queue no further locations; the queued ones stay", arguments,
                      RunDisable);
   garbage.AddCommand("status", "Print the settings and the backlog", arguments, RunStatus);
+  garbage.AddCommand("sweep",
+                     "Queue the locations that the last of their shared files has released",
+                     arguments, RunSweep);
   garbage
       .AddCommand("resume", "End a suspension that a command left, if that is safe", arguments,
                   RunResume)

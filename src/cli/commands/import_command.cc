@@ -1,9 +1,10 @@
 #include "base/check.h"
+#include "base/errors.h"
 #include "base/path.h"
 #include "cli/commands/commands.h"
-#include "cli/garbage/restore_guard.h"
 #include "cli/output.h"
 #include "cli/transfer/entry_json.h"
+#include "cli/transfer/import_guard.h"
 #include "cli/transfer/import_source.h"
 #include "cli/transfer/import_tracker.h"
 #include "cli/transfer/importer.h"
@@ -18,6 +19,8 @@ struct ImportArguments {
   ImportOptions options;
   std::optional<std::string> mirror_path;
   std::optional<uint64_t> max_removal_count;
+  std::optional<uint64_t> expected_record_count;
+  bool accepts_freed_data = false;
   bool dry_run = false;
   bool allows_empty = false;
 };
@@ -44,9 +47,25 @@ Status PrintRecords(RecordSource& source, bool keep_going) {
   return tracker.GetStatus();
 }
 
-Status CheckMirrorInput(const InputIndex& input, const ImportArguments& arguments) {
+// `source` is at its end.
+Status CheckInputIsComplete(const InputIndex& input, const ImportSource& source,
+                            std::optional<uint64_t> expected_count) {
+  RIDGEWAY_RETURN_IF_ERROR(input.status());
+  if (expected_count && input.record_count() != *expected_count) {
+    return MakeArgumentError("the input has {} records instead of {}", input.record_count(),
+                             *expected_count);
+  }
+  if (expected_count || !source.IsTruncatedExport()) return Status();
+  return MakeArgumentError(
+      "the input is from 'ridgeway export', but lacks its last line; if you have removed that line "
+      "on purpose, pass --expected-count with the number of records that you expect");
+}
+
+Status CheckMirrorInput(const InputIndex& input, const ImportSource& source,
+                        const ImportArguments& arguments) {
   RIDGEWAY_RETURN_IF_ERROR(
-      AddContext("--mirror needs a complete input, and has changed nothing", input.status()));
+      AddContext("--mirror needs a complete input, and has changed nothing",
+                 CheckInputIsComplete(input, source, arguments.expected_record_count)));
   if (input.has_paths() || arguments.allows_empty) return Status();
   return MakeArgumentError(
       "the input has no path at or below {}, so --mirror would remove all that is there; if that "
@@ -54,58 +73,45 @@ Status CheckMirrorInput(const InputIndex& input, const ImportArguments& argument
       QuoteText(*arguments.mirror_path));
 }
 
-// A mirror creates files whose locations may be queued, or belong to files outside its input. So
-// it runs under the guard of a restore. The input has no age, so freed data cannot be detected.
-Status RunUnderGarbageGuard(Session& session, const std::string& root_path, ImportOptions options,
-                            absl::FunctionRef<Status(const ImportOptions&)> write_entries) {
-  const pb::BackupMetadata no_metadata;
-  RestoreGuard guard(session, no_metadata, /*is_same_cluster=*/true, /*accepts_freed_data=*/true);
-  RIDGEWAY_RETURN_IF_ERROR(
-      AddContext("--mirror needs the admin role and every shard to suspend the garbage delivery",
-                 guard.ObserveQueues(/*restores_settings=*/false)));
-  options.acquire_fence = std::bind_front(&RestoreGuard::AcquireFence, &guard);
-  options.on_create_result = [&](const EntryRecord&, ErrorCode code) {
-    if (code == ErrorCode::kOutcomeUnknown) guard.RecordUnknownOutcome();
-  };
-  const auto is_in_input = [&](const Location& location) {
-    return options.input->HasLocation(location);
-  };
-  return guard.RunUnderSuspension("mirror " + root_path, /*expects_sharing=*/false,
-                                  {is_in_input, options.input->MakeLocationFilter()}, is_in_input,
-                                  [&] { return write_entries(options); });
-}
-
-// For --update and --mirror, which must know the whole input before their first write.
-Result<ImportSummary> UpdateEntries(Session& session, const ClientConfig& config,
-                                    ImportSource& source, const ImportArguments& arguments,
-                                    uint64_t& removed_count) {
-  RIDGEWAY_ASSIGN_OR_RETURN(root_path, NormalizePath(arguments.mirror_path.value_or("/")));
+// For --update, --mirror and the garbage guard, which must know the whole input before a write.
+Result<ImportSummary> ImportIndexedInput(Session& session, const ClientConfig& config,
+                                         ImportSource& source, const ImportArguments& arguments,
+                                         bool needs_guard, uint64_t& removed_count) {
+  std::optional<std::string> mirror_path;
+  if (arguments.mirror_path) {
+    RIDGEWAY_ASSIGN_OR_RETURN(path, NormalizePath(*arguments.mirror_path));
+    mirror_path = std::move(path);
+  }
   RIDGEWAY_ASSIGN_OR_RETURN(first_pass, source.Reopen());
-  const InputIndex input = InputIndex::Build(
-      *first_pass,
-      arguments.mirror_path ? std::optional<std::string_view>(root_path) : std::nullopt);
+  const InputIndex input = InputIndex::Build(*first_pass, mirror_path);
   ImportOptions options = arguments.options;
-  options.update = true;
+  options.update |= mirror_path.has_value();
+  options.removes_absent_attributes = mirror_path.has_value();
   options.input = &input;
-  if (!arguments.mirror_path) return ImportEntries(config, source, options);
+  if (!mirror_path && !(needs_guard && input.has_locations()))
+    return ImportEntries(config, source, options);
 
-  RIDGEWAY_RETURN_IF_ERROR(CheckMirrorInput(input, arguments));
   RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config));
-  RIDGEWAY_ASSIGN_OR_RETURN(conflicts,
-                            PlanMirror(*client, root_path, input, arguments.max_removal_count));
-  options.removes_absent_attributes = true;
+  Result<std::vector<NamedEntry>> conflicts = std::vector<NamedEntry>();
+  if (mirror_path) {
+    RIDGEWAY_RETURN_IF_ERROR(CheckMirrorInput(input, *first_pass, arguments));
+    conflicts = PlanMirror(*client, *mirror_path, input, arguments.max_removal_count);
+    RIDGEWAY_RETURN_IF_ERROR(conflicts.status());
+  }
   std::optional<ImportSummary> summary;
   const auto write_entries = [&](const ImportOptions& guarded_options) -> Status {
-    RIDGEWAY_RETURN_IF_ERROR(RenameConflictingEntries(*client, conflicts));
+    RIDGEWAY_RETURN_IF_ERROR(RenameConflictingEntries(*client, *conflicts));
     RIDGEWAY_ASSIGN_OR_RETURN(imported, ImportEntries(config, source, guarded_options));
     summary = std::move(imported);
     if (summary->status.ok() && source.consumed_bytes() != first_pass->consumed_bytes()) {
       summary->status = MakeArgumentError("the input has changed during the import");
     }
+    if (!mirror_path) return summary->status;
     RIDGEWAY_RETURN_IF_ERROR(AddContext("--mirror has removed nothing", summary->status));
-    return RemoveObsoleteEntries(*client, root_path, input, removed_count);
+    return RemoveObsoleteEntries(*client, *mirror_path, input, removed_count);
   };
-  Status status = RunUnderGarbageGuard(session, root_path, options, write_entries);
+  Status status = RunUnderGarbageGuard(session, input, {mirror_path, arguments.accepts_freed_data},
+                                       options, write_entries);
   if (!summary) return status;
   summary->status = std::move(status);
   return *std::move(summary);
@@ -114,22 +120,29 @@ Result<ImportSummary> UpdateEntries(Session& session, const ClientConfig& config
 Status RunImport(Session& session, const ImportArguments& arguments) {
   if (arguments.max_removal_count && !arguments.mirror_path)
     return MakeArgumentError("--max-removals requires --mirror");
+  if (arguments.expected_record_count && !arguments.mirror_path)
+    return MakeArgumentError("--expected-count requires --mirror");
   ParseOptions parse_options = arguments.parse_options;
   parse_options.is_update = arguments.options.update || arguments.mirror_path;
-  const auto open = parse_options.is_update && !arguments.dry_run ? ImportSource::OpenRereadable
-                                                                  : ImportSource::Open;
-  RIDGEWAY_ASSIGN_OR_RETURN(source, open(arguments.file_path, parse_options));
+  RIDGEWAY_ASSIGN_OR_RETURN(source, ImportSource::Open(arguments.file_path, parse_options));
   if (arguments.dry_run) {
     RIDGEWAY_RETURN_IF_ERROR(PrintRecords(*source, arguments.options.keep_going));
     return CheckInputIsNotEmpty(*source, arguments);
   }
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
+  RIDGEWAY_ASSIGN_OR_RETURN(needs_guard, arguments.mirror_path ? true : NeedsGarbageGuard(session));
+  const bool needs_index = needs_guard || parse_options.is_update;
+  if (needs_index) {
+    RIDGEWAY_ASSIGN_OR_RETURN(copy,
+                              ImportSource::MakeRereadable(std::move(source), arguments.file_path));
+    source = std::move(copy);
+  }
   uint64_t removed_count = 0;
-  RIDGEWAY_ASSIGN_OR_RETURN(summary,
-                            parse_options.is_update
-                                ? UpdateEntries(session, config, *source, arguments, removed_count)
-                                : ImportEntries(config, *source, arguments.options));
+  RIDGEWAY_ASSIGN_OR_RETURN(summary, needs_index
+                                         ? ImportIndexedInput(session, config, *source, arguments,
+                                                              needs_guard, removed_count)
+                                         : ImportEntries(config, *source, arguments.options));
   if (summary.status.ok()) RIDGEWAY_RETURN_IF_ERROR(CheckInputIsNotEmpty(*source, arguments));
   const uint64_t entry_count = summary.created_file_count + summary.updated_file_count +
                                summary.existing_file_count + summary.directory_count;
@@ -163,6 +176,10 @@ void AddImportCommand(Command& root) {
                "As --update, and then remove what the input lacks below this directory")
       .AddInteger<uint64_t>("--max-removals", arguments->max_removal_count,
                             "The most entries that --mirror may remove, besides renamed files")
+      .AddInteger<uint64_t>("--expected-count", arguments->expected_record_count,
+                            "--mirror changes nothing unless the input has this many records")
+      .AddFlag("--accept-freed-data", arguments->accepts_freed_data,
+               "Accept locations that the garbage queue has delivered")
       .AddFlag("--keep-going", arguments->options.keep_going,
                "Report each failed line and continue")
       .AddFlag("--dry-run", arguments->dry_run,

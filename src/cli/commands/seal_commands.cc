@@ -9,6 +9,7 @@ namespace {
 
 struct SealArguments {
   std::string path;
+  std::string destination;
 };
 
 Status PrintSeal(const Session& session, std::string_view path, std::optional<uint64_t> seal_id) {
@@ -37,6 +38,14 @@ Status RunClear(Session& session, const SealArguments& arguments) {
   return session.PrintResult();
 }
 
+Status RunClone(Session& session, const SealArguments& arguments) {
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  RIDGEWAY_ASSIGN_OR_RETURN(usage, client->CloneTree(arguments.path, arguments.destination));
+  return session.PrintResult(
+      fmt::format(R"({{"file_count": {}, "directory_count": {}, "size_bytes": {}}})",
+                  usage.file_count, usage.directory_count, usage.exact_size_bytes));
+}
+
 }  // namespace
 
 void AddSealCommands(Command& root) {
@@ -49,6 +58,10 @@ void AddSealCommands(Command& root) {
   add_command("set", "Seal a directory, and print the id of its seal", RunSet);
   add_command("get", "Print the id of the seal of a path or of one of its ancestors", RunGet);
   add_command("clear", "Remove the seal of a directory", RunClear);
+  root.AddCommand("clone", "Copy a sealed directory atomically; the copy shares its data",
+                  arguments, RunClone)
+      .AddText("source", arguments->path, "A directory in a sealed tree", Presence::kRequired)
+      .AddText("destination", arguments->destination, "The new path", Presence::kRequired);
 }
 
 }  // namespace ridgeway

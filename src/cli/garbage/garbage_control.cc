@@ -142,6 +142,18 @@ Result<GarbageReplies> DescribeGarbageQueues(Session& session,
   return SendUntilAnswered(session, {}, skipped_shards);
 }
 
+Result<pb::GarbageReply> SendToShard(Session& session, const pb::GarbageRequest& request) {
+  RIDGEWAY_ASSIGN_OR_RETURN(replies, SendUntilAnswered(session, request));
+  return std::move(replies.front());
+}
+
+Result<pb::GarbageReply> ReadCandidatePage(Session& session, ShardId shard, uint64_t first) {
+  pb::GarbageRequest request;
+  request.set_shard(shard);
+  request.set_list_candidates_from(first);
+  return SendToShard(session, request);
+}
+
 pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies) {
   pb::GarbageSettings newest;
   for (const pb::GarbageReply& reply : replies) {

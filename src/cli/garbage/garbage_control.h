@@ -28,6 +28,12 @@ Result<GarbageReplies> PollGarbageQueues(Session& session);
 Result<GarbageReplies> DescribeGarbageQueues(Session& session,
                                              const std::set<ShardId>& skipped_shards = {});
 
+// `request` names one shard.
+Result<pb::GarbageReply> SendToShard(Session& session, const pb::GarbageRequest& request);
+
+// Returns the next candidates of a sweep, from the sequence `first` on. None at their end.
+Result<pb::GarbageReply> ReadCandidatePage(Session& session, ShardId shard, uint64_t first);
+
 pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies);
 
 // A disabled queue still delivers its backlog.

@@ -8,11 +8,13 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/injected_bug.h"
 #include "base/path.h"
 #include "cli/cut/cut_retry.h"
 #include "cli/cut/cut_walker.h"
 #include "cli/garbage/garbage_control.h"
 #include "cli/output.h"
+#include "protocol/garbage_messages.h"
 
 namespace ridgeway {
 namespace {
@@ -70,6 +72,55 @@ Status CancelRepeatedEntries(Session& session, const LocationSet& locations, Que
   return CancelQueuedLocations(session, is_earlier, ends).status();
 }
 
+Status VisitSweepCandidates(Session& session, absl::FunctionRef<void(const Location&)> visit) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  for (const pb::GarbageReply& queue : queues) {
+    for (uint64_t first = 0;
+         queue.candidate_count() > 0 && first < queue.next_candidate_sequence();) {
+      RIDGEWAY_ASSIGN_OR_RETURN(page, ReadCandidatePage(session, queue.shard(), first));
+      if (page.ranges().empty()) break;
+      std::ranges::for_each(ToLocations(page.locations()), visit);
+      first = page.ranges().rbegin()->end();
+    }
+  }
+  return {};
+}
+
+// The mark harms no file, so it needs no condition. One that has left its path stays unmarked.
+Status MarkOwners(Session& session, std::span<const Location> locations) {
+  constexpr size_t kBatchSize = 4096;
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  LocationSet marked_locations;
+  for (const Location& location : locations)
+    marked_locations.emplace(location.object, location.server);
+  std::vector<FileUpdate> updates;
+  uint64_t marked_count = 0;
+  const auto send_updates = [&] {
+    for (const Result<Entry>& result : client->UpdateMany(std::exchange(updates, {}))) {
+      marked_count += result.ok();
+      if (result.code() == ErrorCode::kUnavailable || result.code() == ErrorCode::kOutcomeUnknown ||
+          result.code() == ErrorCode::kNoSpace) {
+        return AddContext("marking a file as shared", result.status());
+      }
+    }
+    return Status();
+  };
+  const auto mark_owner = [&](std::string_view directory, std::string_view name,
+                              std::span<const Location> owned_locations, bool is_marked) {
+    const auto has_marked_owner = [&](const Location& location) {
+      return marked_locations.contains({location.object, location.server});
+    };
+    if (is_marked || std::ranges::none_of(owned_locations, has_marked_owner)) return Status();
+    updates.push_back({JoinPath(directory, name), {.attributes = {.is_shared = true}}});
+    return updates.size() < kBatchSize ? Status() : send_updates();
+  };
+  RIDGEWAY_RETURN_IF_ERROR(WalkOwners(session, mark_owner, MakeFilter(marked_locations)));
+  RIDGEWAY_RETURN_IF_ERROR(send_updates());
+  PrintMessage(fmt::format("marked {} files as shared, because shared files have their locations",
+                           marked_count));
+  return {};
+}
+
 }  // namespace
 
 // A cut that two walks shared could expire during the sort between them.
@@ -80,7 +131,7 @@ Status WalkOwners(Session& session, OwnerVisitor visit, const std::string& filte
   scan_filter.set_location_filter(filter);
   const auto visit_entry = [&](std::string_view directory, std::string_view name,
                                const Entry& entry) {
-    return visit(directory, name, entry.locations);
+    return visit(directory, name, entry.locations, entry.is_shared());
   };
   return WalkCut(*cut, visit_entry, std::move(scan_filter));
 }
@@ -90,10 +141,10 @@ Result<SharedLocations> FindSharedLocationsInCluster(Session& session,
   const auto walk_owners = [&](OwnerVisitor visit) {
     std::vector<Location> selected;
     const auto visit_selected = [&](std::string_view directory, std::string_view name,
-                                    std::span<const Location> locations) {
+                                    std::span<const Location> locations, bool is_marked) {
       selected.clear();
       std::ranges::copy_if(locations, std::back_inserter(selected), selection.is_selected);
-      return visit(directory, name, selected);
+      return visit(directory, name, selected, is_marked);
     };
     return WalkOwners(session, visit_selected, selection.filter);
   };
@@ -101,6 +152,19 @@ Result<SharedLocations> FindSharedLocationsInCluster(Session& session,
   RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(
       session, [&] { return (shared = FindSharedLocations(walk_owners)).status(); }));
   return shared;
+}
+
+// A file that gets the mark passes it on to the other owners of its other locations.
+Result<SharedLocations> SearchAndMarkOwners(Session& session,
+                                            absl::FunctionRef<Result<SharedLocations>()> search) {
+  constexpr int kMaxRoundCount = 8;
+  for (int round_count = 0;; ++round_count) {
+    RIDGEWAY_ASSIGN_OR_RETURN(shared, search());
+    if (shared.partly_marked.empty() || round_count == kMaxRoundCount) return std::move(shared);
+    if (IsBugInjected("search_ignores_partly_marked_locations")) return SharedLocations();
+    RIDGEWAY_RETURN_IF_ERROR(
+        RetryIfReplicasMove(session, [&] { return MarkOwners(session, shared.partly_marked); }));
+  }
 }
 
 // The backlog is older than the cut, so a file that is deleted meanwhile is in at most one of them.
@@ -113,7 +177,7 @@ Result<QueuedLiveLocations> FindQueuedLiveLocations(Session& session,
   QueuedLiveLocations queued;
   if (backlog.empty()) return queued;
   const auto add_file = [&](std::string_view directory, std::string_view name,
-                            std::span<const Location> locations) {
+                            std::span<const Location> locations, bool) {
     for (const Location& location : locations) {
       if (backlog.erase({location.object, location.server}) > 0 &&
           ++queued.count <= SharingLimits().listed_location_count) {
@@ -139,13 +203,14 @@ Status CancelLocationsOfExistingFiles(Session& session, LocationPredicate is_sel
     backlog.repeated_locations.erase({location.object, location.server});
   };
   const auto mark_owned = [&](std::string_view, std::string_view,
-                              std::span<const Location> locations) {
+                              std::span<const Location> locations, bool) {
     std::ranges::for_each(locations, mark_obsolete);
     return Status();
   };
   RIDGEWAY_RETURN_IF_ERROR(WalkOwners(session, mark_owned, MakeFilter(unowned)));
   RIDGEWAY_ASSIGN_OR_RETURN(final_ends, WaitForQueueEnds(session));
   RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(session, final_ends, mark_obsolete, ends));
+  RIDGEWAY_RETURN_IF_ERROR(VisitSweepCandidates(session, mark_obsolete));
   const auto is_obsolete = [&](const Location& location) {
     return is_selected(location) && !unowned.contains({location.object, location.server});
   };

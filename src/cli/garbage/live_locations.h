@@ -18,6 +18,12 @@ Status WalkOwners(Session& session, OwnerVisitor visit, const std::string& filte
 Result<SharedLocations> FindSharedLocationsInCluster(Session& session,
                                                      const LocationSelection& selection = {});
 
+// Marks as shared each file that has a location of a shared file, and returns what `search` finds
+// then. With the queue on, suspend the delivery first, and call CancelLocationsOfExistingFiles
+// afterwards.
+Result<SharedLocations> SearchAndMarkOwners(Session& session,
+                                            absl::FunctionRef<Result<SharedLocations>()> search);
+
 // The locations that both a garbage queue and a live or trashed file have.
 struct QueuedLiveLocations {
   uint64_t count = 0;

@@ -15,13 +15,12 @@ constexpr uint64_t kKeysPerRead = 4096;
 
 }  // namespace
 
-Status LocationSorter::AddLocation(const Location& location) {
+Status LocationSorter::AddLocation(const Location& location, bool is_marked) {
   if (unsorted_keys_.size() == run_length_) {
     RIDGEWAY_RETURN_IF_ERROR(
-        AddContext("comparing the locations needs 12 bytes for each in TMPDIR", WriteRun()));
+        AddContext("comparing the locations needs 13 bytes for each in TMPDIR", WriteRun()));
   }
-  unsorted_keys_.push_back({location.server, static_cast<uint32_t>(location.object >> 32),
-                            static_cast<uint32_t>(location.object)});
+  unsorted_keys_.push_back({location.server, location.object, is_marked});
   return {};
 }
 
@@ -53,7 +52,7 @@ Status LocationSorter::RefillRun(Run& run) const {
   return {};
 }
 
-Status LocationSorter::VisitInOrder(absl::FunctionRef<void(const Location&)> visit) {
+Status LocationSorter::VisitInOrder(absl::FunctionRef<void(const Location&, bool)> visit) {
   std::ranges::sort(unsorted_keys_);
   runs_.push_back({.keys = std::move(unsorted_keys_)});
   using Head = std::pair<Key, size_t>;  // With the index of its run.
@@ -70,7 +69,7 @@ Status LocationSorter::VisitInOrder(absl::FunctionRef<void(const Location&)> vis
   while (!heads.empty()) {
     const auto [key, run_index] = heads.top();
     heads.pop();
-    visit({.server = key[0], .object = uint64_t{key[1]} << 32 | key[2]});
+    visit({key.server, key.object}, key.is_marked);
     RIDGEWAY_RETURN_IF_ERROR(push_next_key(run_index));
   }
   return {};

@@ -2,7 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <array>
 #include <string>
 #include <vector>
 
@@ -12,18 +11,25 @@
 namespace ridgeway {
 
 // An external merge sort. It keeps one run in memory, and the others in an unlinked file in $TMPDIR
-// or /var/tmp. A location takes 12 bytes in either.
+// or /var/tmp. A location takes 13 bytes in either.
 class LocationSorter {
  public:
   explicit LocationSorter(size_t run_length) : run_length_(run_length) {}
 
-  Status AddLocation(const Location& location);
+  // `is_marked` stays with the location.
+  Status AddLocation(const Location& location, bool is_marked);
 
   // Visits the locations by server and object. Call it once, after the last AddLocation.
-  Status VisitInOrder(absl::FunctionRef<void(const Location&)> visit);
+  Status VisitInOrder(absl::FunctionRef<void(const Location&, bool is_marked)> visit);
 
  private:
-  using Key = std::array<uint32_t, 3>;  // The server, and the high and low half of the object.
+  struct [[gnu::packed]] Key {
+    uint32_t server = 0;
+    uint64_t object = 0;
+    bool is_marked = false;
+
+    auto operator<=>(const Key&) const = default;  // NOLINT(modernize-use-nullptr)
+  };
 
   struct Run {
     uint64_t next_offset = 0;  // The part that is only in the file.

@@ -65,7 +65,8 @@ Status WaitForAllVoters(Session& session, const GarbageReplies& queues) {
 Status EnsureOwnersAreUnique(Session& session) {
   RIDGEWAY_RETURN_IF_ERROR(
       RetryIfReplicasMove(session, [&] { return CancelLocationsOfExistingFiles(session); }));
-  RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocationsInCluster(session));
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      shared, SearchAndMarkOwners(session, [&] { return FindSharedLocationsInCluster(session); }));
   return CheckNoLocationIsShared(shared, kSharingAdvice);
 }
 
@@ -76,10 +77,10 @@ Status ExtendRestoreSuspensions(Session& session) {
     if (GetEndsAtSuspension(queues, reason).size() < queues.size()) {
       RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, reason));
     }
-    PrintMessage(
-        fmt::format("warning: no garbage is delivered until a restore has ended; if it no longer "
-                    "runs, use 'ridgeway garbage resume {}'",
-                    reason));
+    PrintMessage(fmt::format(
+        "warning: no garbage is delivered until a restore or an import has ended; if it no longer "
+        "runs, use 'ridgeway garbage resume {}'",
+        reason));
   }
   return {};
 }

@@ -66,15 +66,17 @@ Result<LocationConflicts> RecoveryGuard::FindLocationConflicts(
   if (settings.version() == 0) return conflicts;
   const auto walk_owners = [&](OwnerVisitor visit) {
     return WalkOwners(session_, [&](std::string_view directory, std::string_view name,
-                                    std::span<const Location> locations) {
+                                    std::span<const Location> locations, bool is_marked) {
       for (const Location& location : locations) {
         conflicts.has_collectable_locations = true;
         if (freed.Contains(location)) conflicts.freed_paths.insert(JoinPath(directory, name));
       }
-      return visit(directory, name, locations);
+      return visit(directory, name, locations, is_marked);
     });
   };
-  RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocations(walk_owners, kReportLimits));
+  RIDGEWAY_ASSIGN_OR_RETURN(shared, SearchAndMarkOwners(session_, [&] {
+                              return FindSharedLocations(walk_owners, kReportLimits);
+                            }));
   if (IsBugInjected("recovery_hides_shared_locations") && !settings.enabled()) return conflicts;
   if (IsBugInjected("recovery_forgets_moved_shared_location")) {
     RIDGEWAY_ASSIGN_OR_RETURN(recovered, ReadLocationsOfRecoveredShards(session_));

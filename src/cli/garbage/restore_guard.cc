@@ -75,8 +75,8 @@ Status RestoreGuard::CheckQueueHasStayedOff() const {
     return {};
   }
   return Status(ErrorCode::kVersionMismatch,
-                "'ridgeway garbage' has changed the settings during this restore, which relied on "
-                "a queue that is off; run it again with --merge");
+                "'ridgeway garbage' has changed the settings during this command, which relied on "
+                "a queue that is off; run it again, a restore with --merge");
 }
 
 Status RestoreGuard::RunUnderSuspension(std::string_view restore_name, bool expects_sharing,
@@ -143,7 +143,8 @@ Status RestoreGuard::EndSuspension(bool expects_sharing, const LocationSelection
       expects_sharing || enables_queue || suspension_->has_taken_over() || !change.ok();
   Result<SharedLocations> shared = SharedLocations();
   if (may_deliver_ || !change.ok()) {
-    shared = suspension_->SearchOwners(searches_all ? LocationSelection() : restored);
+    shared = suspension_->SearchOwners(searches_all ? LocationSelection() : restored,
+                                       searches_all || searches_owners_);
   }
   RIDGEWAY_RETURN_IF_ERROR(AddContext(context, shared.status()));
   const Status sharing = CheckNoLocationIsShared(*shared, kSharingAdvice);
@@ -151,14 +152,14 @@ Status RestoreGuard::EndSuspension(bool expects_sharing, const LocationSelection
     WarnIfStillSuspended(reason, suspension_->End(sharing.ok() ? "" : kSharingSuspension));
   } else if (may_deliver_) {
     WarnIfStillSuspended(reason, Status(ErrorCode::kNoSpace,
-                                        "too many other restores are running "
+                                        "too many other restores or imports are running "
                                         "or were interrupted"));
   }
   WarnIfStillSuspended(kSharingSuspension, sharing);
-  RIDGEWAY_RETURN_IF_ERROR(AddContext("verify the data of the restored files", change));
+  RIDGEWAY_RETURN_IF_ERROR(AddContext("verify the data of the created files", change));
   if (sharing.ok() || searches_all) return {};
   return Status(ErrorCode::kExists,
-                "a concurrent restore or client has created copies of restored files");
+                "other files have locations of the files that this command has written");
 }
 
 Status RestoreGuard::RestoreSettings() const {

@@ -42,6 +42,10 @@ class RestoreGuard {
                             const LocationSelection& restored, LocationPredicate is_created,
                             absl::FunctionRef<Status()> restore_entries);
 
+  // Makes RunUnderSuspension read the namespace only if a `restored` location is queued, or if it
+  // must search all locations. So it does not notice a second owner.
+  void SkipOwnerSearch() { searches_owners_ = false; }
+
   // `restore_entries` calls these two on any thread. See ImportOptions::acquire_fence.
   Result<std::string> AcquireFence(std::string_view refused_fence);
   void RecordUnknownOutcome() { has_unknown_outcome_ = true; }
@@ -67,6 +71,7 @@ class RestoreGuard {
   pb::GarbageSettings final_settings_;  // Unless another command changes them.
   bool may_deliver_ = false;
   bool has_backlog_ = false;
+  bool searches_owners_ = true;
   std::atomic<bool> has_unknown_outcome_ = false;
   std::mutex mutex_;  // For the members below and the session, while `restore_entries` runs.
   std::optional<RestoreSuspension> suspension_;

@@ -80,7 +80,7 @@ Result<RestoreSuspension> RestoreSuspension::BeginForRestore(Session& session,
     }
     environment.Sleep(Duration(environment.GenerateRandom() % kMaxRetryInterval.count()));
   }
-  return Status(ErrorCode::kUnavailable, "a signal has interrupted the restore");
+  return Status(ErrorCode::kUnavailable, "a signal has interrupted the command");
 }
 
 Result<GarbageReplies> RestoreSuspension::Suspend() {
@@ -180,14 +180,18 @@ Status RestoreSuspension::CancelEarlierLocations(LocationPredicate is_created) c
 
 // A copy that is deleted between the two steps is found by the first, or its location by the
 // second.
-Result<SharedLocations> RestoreSuspension::SearchOwners(const LocationSelection& affected) const {
+Result<SharedLocations> RestoreSuspension::SearchOwners(const LocationSelection& affected,
+                                                        bool finds_copies) const {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(*session_));
   if (takeover_time_ && std::ranges::any_of(queues, MayDeliverLocations)) {
     GetEnvironment().Sleep(
         std::max(Duration(), *takeover_time_ + kTakeoverDelay - GetEnvironment().Now()));
   }
   Result<SharedLocations> shared = SharedLocations();
-  if (MayQueueLocations(queues)) shared = FindSharedLocationsInCluster(*session_, affected);
+  if (finds_copies && MayQueueLocations(queues)) {
+    shared = SearchAndMarkOwners(*session_,
+                                 [&] { return FindSharedLocationsInCluster(*session_, affected); });
+  }
   RIDGEWAY_RETURN_IF_ERROR(shared.status());
   RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(*session_, [&] {
     return CancelLocationsOfExistingFiles(*session_, affected.is_selected, starts_);

@@ -43,8 +43,10 @@ class RestoreSuspension {
   Status CancelEarlierLocations(LocationPredicate is_created) const;
 
   // Call it after the last write. Returns the shared locations among `affected`,
-  // if the queue is on. Removes the affected locations of existing files from the queues.
-  Result<SharedLocations> SearchOwners(const LocationSelection& affected) const;
+  // if the queue is on and `finds_copies`. Removes the affected locations of existing files from
+  // the queues.
+  Result<SharedLocations> SearchOwners(const LocationSelection& affected,
+                                       bool finds_copies = true) const;
 
   // With a `successor`, that suspension replaces this one.
   Status End(std::string_view successor = {}) const;

@@ -17,39 +17,49 @@ std::pair<uint32_t, uint64_t> GetSortKey(const Location& location) {
   return {location.server, location.object};
 }
 
-// Visits each distinct location of each file, with the file's directory and name.
+// Visits each distinct location of each file, with the file's mark, directory and name.
 Status VisitLocations(
     OwnerWalker walk_owners,
-    absl::FunctionRef<Status(const Location&, std::string_view, std::string_view)> visit) {
+    absl::FunctionRef<Status(const Location&, bool, std::string_view, std::string_view)> visit) {
   std::vector<Location> distinct;
-  return walk_owners(
-      [&](std::string_view directory, std::string_view name, std::span<const Location> locations) {
-        distinct.assign(locations.begin(), locations.end());
-        std::ranges::sort(distinct, {}, GetSortKey);
-        distinct.erase(std::unique(distinct.begin(), distinct.end()), distinct.end());
-        for (const Location& location : distinct) {
-          RIDGEWAY_RETURN_IF_ERROR(visit(location, directory, name));
-        }
-        return Status();
-      });
+  return walk_owners([&](std::string_view directory, std::string_view name,
+                         std::span<const Location> locations, bool is_marked) {
+    distinct.assign(locations.begin(), locations.end());
+    std::ranges::sort(distinct, {}, GetSortKey);
+    distinct.erase(std::unique(distinct.begin(), distinct.end()), distinct.end());
+    for (const Location& location : distinct) {
+      RIDGEWAY_RETURN_IF_ERROR(visit(location, is_marked, directory, name));
+    }
+    return Status();
+  });
 }
 
 // Leaves the paths empty.
 Result<SharedLocations> CountOwners(OwnerWalker walk_owners, const SharingLimits& limits) {
   LocationSorter sorter(limits.run_length);
-  RIDGEWAY_RETURN_IF_ERROR(VisitLocations(walk_owners, [&](const Location& location, auto...) {
-    return sorter.AddLocation(location);
-  }));
+  RIDGEWAY_RETURN_IF_ERROR(
+      VisitLocations(walk_owners, [&](const Location& location, bool is_marked, auto...) {
+        return sorter.AddLocation(location, is_marked);
+      }));
   SharedLocations shared;
-  Location previous;
+  Location current;
   uint64_t owner_count = 0;
-  RIDGEWAY_RETURN_IF_ERROR(sorter.VisitInOrder([&](const Location& location) {
-    owner_count = std::exchange(previous, location) == location ? owner_count + 1 : 1;
-    if (owner_count == 2) ++shared.count;
-    if (owner_count < 2 || shared.count > limits.listed_location_count) return;
-    shared.listed.resize(shared.count, {location});
-    shared.listed.back().owner_count = owner_count;
+  uint64_t marked_count = 0;
+  const auto finish_location = [&] {
+    if (owner_count > 1 && marked_count < owner_count) {
+      if (++shared.count <= limits.listed_location_count)
+        shared.listed.push_back({current, owner_count});
+      if (marked_count > 0) shared.partly_marked.push_back(current);
+    }
+    owner_count = marked_count = 0;
+  };
+  RIDGEWAY_RETURN_IF_ERROR(sorter.VisitInOrder([&](const Location& location, bool is_marked) {
+    if (location != current) finish_location();
+    current = location;
+    ++owner_count;
+    marked_count += is_marked;
   }));
+  finish_location();
   return shared;
 }
 
@@ -72,8 +82,8 @@ Result<SharedLocations> FindSharedLocations(OwnerWalker walk_owners, const Shari
   RIDGEWAY_ASSIGN_OR_RETURN(shared, CountOwners(walk_owners, limits));
   if (shared.empty()) return std::move(shared);
   size_t additional_path_count = 0;
-  const auto add_path = [&](const Location& location, std::string_view directory,
-                            std::string_view name) {
+  const auto add_path = [&](const Location& location, bool /*is_marked*/,
+                            std::string_view directory, std::string_view name) {
     const auto found = std::ranges::lower_bound(
         shared.listed, GetSortKey(location), {},
         [](const SharedLocation& item) { return GetSortKey(item.location); });

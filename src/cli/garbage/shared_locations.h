@@ -11,7 +11,7 @@
 #include "ridgeway/status.h"
 
 // The search for locations that have several owners, which the garbage queue would free while a
-// file still has them.
+// file still has them. A location all of whose owners are marked as shared does not count.
 namespace ridgeway {
 
 struct SharedLocation {
@@ -23,6 +23,8 @@ struct SharedLocation {
 struct SharedLocations {
   uint64_t count = 0;
   std::vector<SharedLocation> listed;  // The first of them, by server and object.
+  // All of them that also have a marked owner, in that order. Marking the others resolves these.
+  std::vector<Location> partly_marked;
 
   bool empty() const { return count == 0; }
 
@@ -33,12 +35,12 @@ struct SharedLocations {
 struct SharingLimits {
   size_t listed_location_count = 100;
   size_t additional_path_count = 100;   // In all, besides two for each listed location.
-  size_t run_length = size_t{1} << 23;  // See LocationSorter. 96 MiB.
+  size_t run_length = size_t{1} << 23;  // See LocationSorter. 104 MiB.
 };
 
 // Receives the file `name` of the directory with the path `directory`. An error ends the walk.
 using OwnerVisitor = absl::FunctionRef<Status(std::string_view directory, std::string_view name,
-                                              std::span<const Location> locations)>;
+                                              std::span<const Location> locations, bool is_marked)>;
 
 // Visits each file of one consistent state once.
 using OwnerWalker = absl::FunctionRef<Status(OwnerVisitor)>;

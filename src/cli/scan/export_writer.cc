@@ -27,6 +27,14 @@ bool HasOutputFileSize(off_t size_bytes) {
           errors.st_ino != output.st_ino);
 }
 
+constexpr std::string_view kRecordEnd = "}\n";
+
+void AppendContinuedLine(std::string_view line, std::string& output) {
+  if (line.empty()) return;
+  line.remove_suffix(kRecordEnd.size());
+  output.append(line).append(kContinuedRecordEnd).push_back('\n');
+}
+
 }  // namespace
 
 Status ExportWriter::Begin() {
@@ -38,9 +46,23 @@ Status ExportWriter::Begin() {
 
 Status ExportWriter::WriteLines(std::string_view lines) {
   has_root_ = true;
-  if (!lines.empty() && std::exchange(has_only_opening_brace_, false)) lines.remove_prefix(1);
-  const std::string buffer = std::exchange(unwritten_text_, {}).append(lines);
-  std::string_view text = buffer;
+  std::string text;
+  text.reserve(lines.size() + lines.size() / 16);
+  while (!lines.empty()) {
+    const std::string_view line = lines.substr(0, lines.find('\n') + 1);
+    RIDGEWAY_CHECK(line.ends_with(kRecordEnd));
+    lines.remove_prefix(line.size());
+    const bool is_greatest = line > withheld_line_;
+    AppendContinuedLine(is_greatest ? withheld_line_ : line, text);
+    if (is_greatest) withheld_line_ = line;
+  }
+  return WriteText(text);
+}
+
+Status ExportWriter::WriteText(std::string_view text) {
+  if (!text.empty() && std::exchange(has_only_opening_brace_, false)) text.remove_prefix(1);
+  const std::string buffer = std::exchange(unwritten_text_, {}).append(text);
+  text = buffer;
   // A pipe takes PIPE_BUF bytes entirely or not at all.
   while (const size_t byte_count = text.find_last_not_of("}\n", PIPE_BUF - 1) + 1) {
     RIDGEWAY_RETURN_IF_ERROR(WriteOutput(text.substr(0, byte_count)));
@@ -52,6 +74,8 @@ Status ExportWriter::WriteLines(std::string_view lines) {
 }
 
 Status ExportWriter::Finish(std::string_view root_path, const Status& result) {
+  const Status write_status = WriteText(withheld_line_);
+  if (!write_status.ok()) return result.ok() ? write_status : result;
   if (has_only_opening_brace_ && HasOutputFileSize(1) &&
       (ftruncate(STDOUT_FILENO, 0) != 0 || std::fseek(stdout, 0, SEEK_SET) != 0)) {
     return MakeFileError("truncate", "/dev/stdout", errno);

@@ -9,7 +9,7 @@ namespace ridgeway {
 
 // Writes the lines of an export to standard output, so that an import refuses them unless the
 // export has succeeded. Until Finish, the output ends inside a JSON object, in case the process is
-// killed.
+// killed. See also kContinuedRecordEnd.
 class ExportWriter {
  public:
   // If the output is an empty regular file, writes the start of the first object, which Finish
@@ -24,6 +24,11 @@ class ExportWriter {
   Status Finish(std::string_view root_path, const Status& result);
 
  private:
+  Status WriteText(std::string_view text);
+
+  // The greatest line so far, which ends the output. So equal trees give equal sets of lines, and
+  // a directory still precedes its children, whose lines are greater.
+  std::string withheld_line_;
   bool has_root_ = false;
   bool has_only_opening_brace_ = false;
   std::string unwritten_text_;

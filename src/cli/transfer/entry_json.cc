@@ -45,6 +45,7 @@ void AppendAttributesJson(std::string_view block, std::string& output) {
     if (layout->stripe_bytes != 0)
       AppendInteger(R"(, "stripe_bytes": )", layout->stripe_bytes, output);
   }
+  if (attributes.is_shared) output += R"(, "is_shared": true)";
   if (!attributes.user_attributes) return;
   output += R"(, "user_attributes": {)";
   std::string_view separator;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 
 #include <algorithm>
@@ -18,11 +19,11 @@ namespace ridgeway {
 namespace {
 
 // Indexed by RecordField.
-constexpr std::array<std::string_view, 16> kFieldNames = {
+constexpr std::array<std::string_view, 17> kFieldNames = {
     "path",      "type",        "size",   "mtime_ns",     "locations",
     "server",    "object",      "mtime",  "mode",         "uid",
     "gid",       "link_target", "layout", "stripe_bytes", "user_attributes",
-    "if_version"};
+    "is_shared", "if_version"};
 
 template <typename Value, typename Target>
 Status AssignResult(const Result<Value>& result, Target& target) {
@@ -76,6 +77,7 @@ RecordField ParseFieldName(std::string_view name) {
       return static_cast<RecordField>(index);
     }
   }
+  if (key == "shared") return RecordField::kIsShared;
   return key == "id" || key == "version" || key == "sealid" ? RecordField::kAssigned
                                                             : RecordField::kUnknown;
 }
@@ -100,16 +102,18 @@ bool HasAttribute(EntryType type, RecordField field) {
   using enum RecordField;
   return type == EntryType::kFile ||
          (field != kSize && field != kLocations && field != kServer && field != kObject &&
-          field != kLinkTarget && field != kLayout && field != kStripeBytes);
+          field != kLinkTarget && field != kLayout && field != kStripeBytes && field != kIsShared);
 }
 
 bool HasAttributesOf(const Entry& entry, const EntryRecord& record, bool is_exact) {
   if (record.attribute_block == entry.attribute_block) return true;
   AttributeFields actual = AttributeFields::ParseValid(entry.attribute_block);
-  actual.flags &= AttributeFields::kSettableFlags;
-  AttributeFields expected = is_exact ? AttributeFields() : actual;
+  actual.SetSealId(0);
+  // No write clears kShared.
+  AttributeFields expected =
+      is_exact ? AttributeFields{.flags = actual.flags & AttributeFields::kShared} : actual;
   expected.Merge(AttributeFields::ParseValid(record.attribute_block));
-  expected.flags &= AttributeFields::kSettableFlags;
+  expected.SetSealId(0);
   return expected.Encode() == actual.Encode();
 }
 
@@ -202,6 +206,9 @@ Status RecordBuilder::SetAttribute(RecordField field, std::string_view text) {
       return AssignResult(ParseInteger<uint32_t>(name, text), attributes_.uid);
     case RecordField::kGid:
       return AssignResult(ParseInteger<uint32_t>(name, text), attributes_.gid);
+    case RecordField::kIsShared:
+      if (absl::SimpleAtob(std::string(TrimSpace(text)), &attributes_.is_shared)) return Status();
+      return MakeArgumentError("{} {} is neither true nor false", name, QuoteExcerpt(text));
     case RecordField::kLinkTarget:
       attributes_.link_target = text;
       return Status();
@@ -225,6 +232,9 @@ Status RecordBuilder::ApplyAttributes() {
   }
   if (record_.type == EntryType::kDirectory && (attributes_.link_target || attributes_.layout)) {
     return MakeArgumentError("a directory cannot have a link_target or a layout");
+  }
+  if (record_.type == EntryType::kDirectory && attributes_.is_shared) {
+    return MakeArgumentError("a directory cannot have is_shared");
   }
   if (attributes_.link_target) {
     if (!record_.locations.empty()) return MakeArgumentError("a symlink cannot have locations");

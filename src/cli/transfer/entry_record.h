@@ -48,6 +48,7 @@ enum class RecordField : uint8_t {
   kLayout,
   kStripeBytes,
   kUserAttributes,
+  kIsShared,
   kIfVersion,  // Only with ParseOptions::is_update, which also takes `version` for it.
   kAssigned,   // An attribute that the cluster assigns: `id`, `version` or `seal_id`.
   kUnknown,
@@ -80,6 +81,10 @@ bool HasAttribute(EntryType type, RecordField field);
 
 // The type of the last line of an export that has failed.
 inline constexpr std::string_view kIncompleteExportType = "incomplete";
+
+// An export writes this instead of the closing brace of each record but its last. JSON parsers
+// ignore the tab, so the evidence of a complete export needs no field and no further line.
+inline constexpr std::string_view kContinuedRecordEnd = "\t}";
 
 // Returns true if `entry` has each attribute of `record`, and with `is_exact` no other.
 bool HasAttributesOf(const Entry& entry, const EntryRecord& record, bool is_exact);

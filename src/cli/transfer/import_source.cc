@@ -60,13 +60,12 @@ Result<std::unique_ptr<ImportSource>> ImportSource::Open(const std::string& path
   return OpenFile(path, std::move(options));
 }
 
-Result<std::unique_ptr<ImportSource>> ImportSource::OpenRereadable(const std::string& path,
-                                                                   ParseOptions options) {
-  RIDGEWAY_ASSIGN_OR_RETURN(source, Open(path, options));
+Result<std::unique_ptr<ImportSource>> ImportSource::MakeRereadable(
+    std::unique_ptr<ImportSource> source, const std::string& path) {
   // Standard input may start in the middle of its file.
-  if (source->size_bytes() > 0 && path != "-") return std::move(source);
+  if (source->size_bytes() > 0 && path != "-") return source;
   RIDGEWAY_ASSIGN_OR_RETURN(copy, CopyToTemporaryFile(fileno(source->file_.get()), path));
-  return Open(GetDescriptorPath(copy.get()), std::move(options));
+  return OpenFile(GetDescriptorPath(copy.get()), source->reader_.options());
 }
 
 Result<std::unique_ptr<ImportSource>> ImportSource::Reopen() const {

@@ -19,9 +19,10 @@ class ImportSource final : public RecordSource {
   // Replaces `options.on_warning`: the source prints each distinct warning once.
   static Result<std::unique_ptr<ImportSource>> Open(const std::string& path, ParseOptions options);
 
-  // As Open, but copies an input that is no regular file to an unlinked one in $TMPDIR or /var/tmp.
-  static Result<std::unique_ptr<ImportSource>> OpenRereadable(const std::string& path,
-                                                              ParseOptions options);
+  // Takes the unread result of Open for `path`. Copies an input that is no regular file to an
+  // unlinked one in $TMPDIR or /var/tmp.
+  static Result<std::unique_ptr<ImportSource>> MakeRereadable(std::unique_ptr<ImportSource> source,
+                                                              const std::string& path);
 
   // Returns another source at the start of the same regular file. They share their warnings.
   Result<std::unique_ptr<ImportSource>> Reopen() const;
@@ -35,6 +36,7 @@ class ImportSource final : public RecordSource {
   uint64_t consumed_bytes() const override { return reader_.consumed_bytes(); }
 
   bool has_format() const { return reader_.has_format(); }
+  bool IsTruncatedExport() const { return reader_.IsTruncatedExport(); }
 
   // 0 unless the input is a regular file.
   uint64_t size_bytes() const override { return size_bytes_; }

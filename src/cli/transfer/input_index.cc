@@ -43,6 +43,9 @@ InputIndex InputIndex::Build(RecordSource& source, std::optional<std::string_vie
       continue;
     }
     if (!*record) break;
+    ++index.record_count_;
+    index.has_shared_files_ |=
+        AttributeFields::ParseValid((*record)->attribute_block).Has(AttributeFields::kShared);
     std::ranges::copy((*record)->locations, std::back_inserter(index.locations_));
     if (root_path) index.AddPath(**record, *root_path);
     progress.AddEntries(1);
@@ -72,6 +75,13 @@ void InputIndex::AddPath(const EntryRecord& record, std::string_view root_path) 
 bool InputIndex::HasLocation(const Location& location) const {
   if (IsBugInjected("mirror_frees_renamed_file")) return false;
   return std::ranges::binary_search(locations_, kSortKey(location), {}, kSortKey);
+}
+
+uint64_t InputIndex::HashLocations() const {
+  uint64_t hash = 0;
+  for (const Location& location : locations_)
+    hash = XXH3_64bits_withSeed(&location.object, sizeof(location.object), hash + location.server);
+  return hash;
 }
 
 std::string InputIndex::MakeLocationFilter() const {

@@ -30,6 +30,12 @@ class InputIndex {
   const Status& status() const { return status_; }
 
   bool has_paths() const { return !kinds_.empty(); }
+  bool has_locations() const { return !locations_.empty(); }
+  bool has_shared_files() const { return has_shared_files_; }
+  uint64_t record_count() const { return record_count_; }
+
+  // Equal in each process for the same locations.
+  uint64_t HashLocations() const;
 
   bool HasLocation(const Location& location) const;
 
@@ -49,6 +55,8 @@ class InputIndex {
   void AddPath(const EntryRecord& record, std::string_view root_path);
 
   Status status_;
+  uint64_t record_count_ = 0;
+  bool has_shared_files_ = false;
   std::deque<Location> locations_;  // Sorted. A vector would need more memory while it grows.
   absl::flat_hash_map<PathDigest, EntryKind> kinds_;
 };

@@ -191,6 +191,9 @@ class JsonLinesParser : public RecordParser {
       RIDGEWAY_RETURN_IF_ERROR(builder.SetField(field, {}));
       return AddUserAttributeMembers(value.get_object(), builder.StartUserAttributes());
     }
+    if (field == RecordField::kIsShared && value.type() == json::json_type::boolean) {
+      return builder.SetField(field, value.get_bool().value() ? "true" : "false");
+    }
     const bool is_numeric_mode =
         field == RecordField::kMode && value.type() == json::json_type::number;
     std::string buffer;

@@ -120,6 +120,12 @@ void RecordReader::StartNextBlock() {
       at_end_of_input_ = true;
       break;
     }
+    if (!has_final_line_) {
+      const std::string_view text = TrimSpace(*line);
+      const bool is_continued = text.ends_with(kContinuedRecordEnd);
+      has_continued_line_ |= is_continued;
+      has_final_line_ = !is_continued && !text.empty();
+    }
     block.text.append(*line);
     block.line_sizes.push_back(line->size());
     parser_->SkipLine(*line);

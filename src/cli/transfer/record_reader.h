@@ -39,6 +39,9 @@ class RecordReader {
   // True once a JSON object or a CSV header has been read.
   bool has_format() const { return parser_ != nullptr; }
 
+  // After the end of the input: true if it has lines of an export, but not that export's last one.
+  bool IsTruncatedExport() const { return has_continued_line_ && !has_final_line_; }
+
   const ParseOptions& options() const { return options_; }
 
  private:
@@ -69,6 +72,8 @@ class RecordReader {
   const ParseOptions options_;
   std::unique_ptr<RecordParser> parser_;  // Only finds where records end.
   bool at_end_of_input_ = false;
+  bool has_continued_line_ = false;  // See kContinuedRecordEnd.
+  bool has_final_line_ = false;
   Status input_error_;  // Reported after the last block.
   uint64_t error_line_number_ = 0;
   std::deque<std::future<std::vector<Outcome>>> pending_blocks_;

@@ -1,5 +1,7 @@
+#include "base/injected_bug.h"
 #include "namespace/operations/write_executor.h"
 #include "namespace/quota.h"
+#include "namespace/shared_files.h"
 
 namespace ridgeway {
 
@@ -25,7 +27,10 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
   if (environment.space_exhausted) return Finish(ErrorCode::kNoSpace);
 
   AddUsage(partition, growth);
-  if (source_.exists) name_space_.store().ReleaseLocations(attributes.locations, request.locations);
+  if (source_.exists) name_space_.store().ReleaseLocations(attributes, request.locations);
+  // The new file may keep locations of the old one.
+  const bool inherits_flag =
+      source_.exists && attributes.is_shared() && !IsBugInjected("replacement_clears_shared_flag");
   attributes.id = name_space_.AllocateId();
   attributes.type = is_mkdir ? EntryType::kDirectory : EntryType::kFile;
   attributes.size = size;
@@ -35,6 +40,7 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
   if (!is_mkdir) attributes.locations = request.locations;
   attributes.attribute_block.clear();
   if (has_attributes) attributes.attribute_block = GetRequestedAttributes(request).Encode();
+  if (inherits_flag) MarkShared(attributes);
   source_.entry.children_key = is_mkdir ? attributes.id : 0;
   source_.entry.delegated = false;
   source_.entry.nesting_bytes = 0;
@@ -42,11 +48,12 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
 
   // The client knows these, so the retry table need not keep them.
   if (is_mkdir) return Finish(ErrorCode::kOk, &attributes);
-  const Entry result{.id = attributes.id,
-                     .type = attributes.type,
-                     .size = size,
-                     .mtime_ns = attributes.mtime_ns,
-                     .version = attributes.version};
+  Entry result{.id = attributes.id,
+               .type = attributes.type,
+               .size = size,
+               .mtime_ns = attributes.mtime_ns,
+               .version = attributes.version};
+  if (inherits_flag) MarkShared(result);
   return Finish(ErrorCode::kOk, &result);
 }
 

@@ -2,6 +2,7 @@
 #include "base/injected_bug.h"
 #include "namespace/directory_change.h"
 #include "namespace/operations/write_executor.h"
+#include "namespace/shared_files.h"
 #include "namespace/trash.h"
 
 namespace ridgeway {
@@ -12,7 +13,11 @@ WriteOutcome WriteExecutor::Delete(const Request& request) {
   }
   name_space_.EraseEntry(source_);
   ReleaseSourceLocations(request, {});
-  return Finish(ErrorCode::kOk, &source_.entry.attributes);
+  if (!source_.entry.attributes.is_shared())
+    return Finish(ErrorCode::kOk, &source_.entry.attributes);
+  Entry result = source_.entry.attributes;
+  OmitSharedLocations(name_space_.store(), result);
+  return Finish(ErrorCode::kOk, &result);
 }
 
 pb::SourceIntent WriteExecutor::MakeSourceIntent(const Request& request) {

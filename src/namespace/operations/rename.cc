@@ -5,6 +5,7 @@
 #include "namespace/nesting.h"
 #include "namespace/operations/write_executor.h"
 #include "namespace/quota.h"
+#include "namespace/shared_files.h"
 
 namespace ridgeway {
 
@@ -93,8 +94,10 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
 
 WriteOutcome WriteExecutor::RenameLocally() {
   if (destination_.exists) {
-    name_space_.store().ReleaseLocations(destination_.entry.attributes.locations,
+    name_space_.store().ReleaseLocations(destination_.entry.attributes,
                                          source_.entry.attributes.locations);
+    InheritSharedFlag(destination_.entry.attributes, source_.entry.attributes);
+    OmitSharedLocations(name_space_.store(), destination_.entry.attributes);
   }
   name_space_.EraseEntry(source_);
   Partition& partition = *destination_.parent.partition;

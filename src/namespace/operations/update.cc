@@ -1,5 +1,7 @@
+#include "base/injected_bug.h"
 #include "namespace/operations/write_executor.h"
 #include "namespace/quota.h"
+#include "namespace/shared_files.h"
 #include "storage/tree/record.h"
 
 namespace ridgeway {
@@ -79,7 +81,7 @@ ErrorCode WriteExecutor::UpdateAttributes(const Request& request,
     // A link never becomes a file with data under the same id, nor the reverse.
     if (change.Has(entry.is_symlink() ? kLayout : kLinkTarget)) return ErrorCode::kInvalidArgument;
     if (request.extensions.Has(kAttributeRemovalExtension))
-      fields.flags &= ~kSettableFlags | kLinkTarget;
+      fields.flags &= kLinkTarget | kShared | kSeal;
     fields.Merge(change);
     std::string block = fields.Encode();
     if (environment.space_exhausted && block.size() > entry.attribute_block.size()) {
@@ -89,7 +91,8 @@ ErrorCode WriteExecutor::UpdateAttributes(const Request& request,
   }
   entry.mtime_ns =
       request.mtime_ns.value_or(request.keeps_mtime ? entry.mtime_ns : environment.wall_time_ns);
-  ++entry.version;
+  // A prepared rename has a copy of the entry, and compares only the version.
+  if (!IsBugInjected("shared_flag_keeps_version") || !OnlySetsSharedFlag(request)) ++entry.version;
   return ErrorCode::kOk;
 }
 

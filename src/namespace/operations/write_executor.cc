@@ -2,6 +2,7 @@
 
 #include "base/path.h"
 #include "namespace/repartition.h"
+#include "namespace/shared_files.h"
 
 namespace ridgeway {
 namespace {
@@ -10,7 +11,8 @@ namespace {
 bool IsPermittedBelowSeal(const Request& request, const EntrySlot& slot) {
   const bool is_exclusive = request.operation == Operation::kMkdir ||
                             (request.operation == Operation::kCreate && !request.replace);
-  return (is_exclusive && slot.exists) || request.extensions.Has(kRelocationExtension);
+  return (is_exclusive && slot.exists) || request.extensions.Has(kRelocationExtension) ||
+         OnlySetsSharedFlag(request);
 }
 
 }  // namespace
@@ -78,12 +80,13 @@ WriteOutcome WriteExecutor::ExecuteOnRoot(const Request& request) const {
 
 void WriteExecutor::ReleaseSourceLocations(const Request& request,
                                            std::span<const Location> new_locations) {
-  const std::vector<Location>& locations = source_.entry.attributes.locations;
+  const Entry& file = source_.entry.attributes;
   if (!request.extensions.Has(kKeptLocationsExtension))
-    return name_space_.store().ReleaseLocations(locations, new_locations);
-  const std::vector<Location> kept_locations =
+    return name_space_.store().ReleaseLocations(file, new_locations);
+  std::vector<Location> kept_locations =
       DecodeLocationList(request.extensions.GetField(kKeptLocationsExtension).value()).value();
-  name_space_.store().ReleaseLocations(SubtractLocations(locations, kept_locations), new_locations);
+  kept_locations.insert(kept_locations.end(), new_locations.begin(), new_locations.end());
+  name_space_.store().ReleaseLocations(file, kept_locations);
 }
 
 ErrorCode WriteExecutor::CheckSourceFile(const Request& request) const {

@@ -362,10 +362,14 @@ class StatusBuilder {
 
   void AddGarbageWarnings() {
     std::vector<ShardId> suspended_shards;
+    constexpr uint64_t kMaxSweepCandidateCount = 1'000'000;
     std::vector<ShardId> backlogged_shards;
+    std::vector<ShardId> unswept_shards;
     for (const pb::GroupStatus& shard : status_.shards()) {
       const pb::ShardSummary& summary = shard.summary();
       if (summary.is_garbage_suspended()) suspended_shards.push_back(shard.id());
+      if (summary.sweep_candidate_count() > (full_nodes_.empty() ? kMaxSweepCandidateCount : 0))
+        unswept_shards.push_back(shard.id());
       if (!full_nodes_.empty() && summary.garbage_location_count() * kTypicalGarbageLocationBytes >
                                       summary.memory_bytes() / 10) {
         backlogged_shards.push_back(shard.id());
@@ -374,6 +378,8 @@ class StatusBuilder {
     AddListWarning("shards whose garbage delivery is suspended", suspended_shards);
     AddListWarning("shards whose garbage queue takes over a tenth of their memory",
                    backlogged_shards);
+    AddListWarning("shards whose released shared locations need 'ridgeway garbage sweep'",
+                   unswept_shards);
   }
 
   void AddOverloadWarnings() {

@@ -41,7 +41,8 @@ void CallShard(const GarbageGateway& gateway, const pb::GarbageRequest& request,
     reply.set_shard(shard);
     done(std::move(reply));
   };
-  const bool returns_page = request.read_limit() > 0 || request.has_list_from();
+  const bool returns_page = request.read_limit() > 0 || request.has_list_from() ||
+                            request.has_list_candidates_from() || request.has_list_freed();
   gateway.caller.Call(request.shard(), call.SerializeAsString(),
                       returns_page ? PeerPriority::kBulk : PeerPriority::kUrgent, kShardTimeout,
                       std::move(on_reply));

@@ -105,7 +105,9 @@ class ShardAuditor {
   }
 
   void CheckEntryCount() {
-    unreachable_count_ += image_.metadata.space().garbage_queue().header().record_count();
+    const pb::NamespaceState& space = image_.metadata.space();
+    unreachable_count_ += space.garbage_queue().header().record_count() +
+                          space.candidate_queue().header().record_count();
     const uint64_t reachable_count = audit_.entry_count() + audit_.trash_entry_count();
     if (reachable_count + unreachable_count_ == image_.tree.entry_count()) return;
     audit_.add_problems(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/attribute_block.h"
 #include "base/coverage.h"
 #include "base/errors.h"
 #include "base/injected_bug.h"
@@ -34,6 +35,7 @@ Status CheckCommand(const pb::GarbageCommand& command) {
     return std::clamp<uint64_t>(GetSize(range), 1, UINT32_MAX);
   };
   uint64_t sequence_count = command.has_acknowledge() ? get_cost(command.acknowledge()) : 0;
+  if (command.has_sweep()) sequence_count += get_cost(command.sweep().range());
   for (const pb::SequenceRange& range : command.cancel().ranges())
     sequence_count += get_cost(range);
   if (sequence_count > kMaxGarbagePageSize ||
@@ -57,6 +59,39 @@ pb::GarbageReply MakeNoTimeBoundsReply() {
       "the leader cannot measure the garbage delay: no other host's clock answers");
 }
 
+// `Queue` is GarbageQueue or CandidateQueue.
+template <typename Queue>
+pb::SequenceRange FindQueuePage(const Queue& queue, const EntryTree& tree, uint64_t first,
+                                uint64_t end) {
+  pb::SequenceRange page;
+  queue.Scan(first, end, tree, [&](uint64_t sequence, std::span<const Location>) {
+    page.set_first(sequence);
+    page.set_end(std::min(end, sequence + kMaxGarbagePageSize));
+    return false;
+  });
+  return page;
+}
+
+template <typename Queue>
+pb::GarbageReply ReadQueuePage(const Queue& queue, const EntryTree& tree,
+                               const pb::SequenceRange& page, size_t limit) {
+  pb::GarbageReply reply;
+  pb::SequenceRange* range = nullptr;
+  queue.Scan(page.first(), page.end(), tree,
+             [&](uint64_t sequence, std::span<const Location> locations) {
+               const size_t count = std::min(locations.size(), limit);
+               AppendLocations(locations.first(count), *reply.mutable_locations());
+               if (range == nullptr || range->end() != sequence) {
+                 range = reply.add_ranges();
+                 range->set_first(sequence);
+               }
+               range->set_end(sequence + count);
+               limit -= count;
+               return limit > 0;
+             });
+  return reply;
+}
+
 void SendReply(const pb::GarbageReply& reply, raft::CallCallback& respond) {
   respond(std::string_view(reply.SerializeAsString()));
 }
@@ -78,6 +113,9 @@ void GarbageService::RunCommand(const pb::GarbageRequest& request, raft::CallCal
     return SendReply(MakeErrorReply(static_cast<uint32_t>(status.code()), status.message()),
                      respond);
   }
+  // No shard has a candidate below that version.
+  if (command.has_sweep() && context_.state.feature_version < kAttributeFeatureVersion)
+    return SendReply(DescribeQueue(), respond);
   pb::ShardCommand entry;
   *entry.mutable_garbage() = command;
   if (request.has_stamp()) *entry.mutable_stamp() = request.stamp();
@@ -93,10 +131,11 @@ void GarbageService::RunCommand(const pb::GarbageRequest& request, raft::CallCal
   }
   commands_.Run(entry, [this, needs_status = !command.has_acknowledge(),
                         respond = std::move(respond)](const pb::ShardReply& result) mutable {
-    SendReply(needs_status && result.error() == 0
-                  ? DescribeQueue()
-                  : MakeErrorReply(result.error(), result.message()),
-              respond);
+    pb::GarbageReply reply = needs_status && result.error() == 0
+                                 ? DescribeQueue()
+                                 : MakeErrorReply(result.error(), result.message());
+    reply.set_swept_count(result.id());
+    SendReply(reply, respond);
   });
 }
 
@@ -108,6 +147,19 @@ void GarbageService::HandleConfirmedRead(const pb::GarbageRequest& request,
         FindPage(request.list_from(), queue().header().next_sequence()), kMaxGarbagePageSize);
     *page.mutable_timestamps() = queue().header().timestamps();
     return SendReply(page, respond);
+  }
+  if (request.has_list_candidates_from()) {
+    const Namespace& name_space = context_.state.name_space;
+    const CandidateQueue& candidates = name_space.store().candidate_queue();
+    const pb::SequenceRange page = FindQueuePage(
+        candidates, name_space.tree(), request.list_candidates_from(), candidates.next_sequence());
+    return SendReply(ReadQueuePage(candidates, name_space.tree(), page, kMaxGarbagePageSize),
+                     respond);
+  }
+  if (request.has_list_freed()) {
+    pb::GarbageReply reply;
+    *reply.mutable_locations() = queue().SaveState().freed_locations();
+    return SendReply(reply, respond);
   }
   if (!request.has_read_limit()) return SendReply(DescribeQueue(), respond);
   if (LacksTimeBounds()) return SendReply(MakeNoTimeBoundsReply(), respond);
@@ -186,14 +238,7 @@ void GarbageService::UpdateReplicatedEnd() {
 }
 
 pb::SequenceRange GarbageService::FindPage(uint64_t first, uint64_t end) const {
-  pb::SequenceRange page;
-  queue().Scan(first, end, context_.state.name_space.tree(),
-               [&](uint64_t sequence, std::span<const Location>) {
-                 page.set_first(sequence);
-                 page.set_end(std::min(end, sequence + kMaxGarbagePageSize));
-                 return false;
-               });
-  return page;
+  return FindQueuePage(queue(), context_.state.name_space.tree(), first, end);
 }
 
 pb::SequenceRange GarbageService::FindDeliverablePage() const {
@@ -207,21 +252,7 @@ pb::SequenceRange GarbageService::FindDeliverablePage() const {
 }
 
 pb::GarbageReply GarbageService::ReadPage(const pb::SequenceRange& page, size_t limit) const {
-  pb::GarbageReply reply;
-  pb::SequenceRange* range = nullptr;
-  queue().Scan(page.first(), page.end(), context_.state.name_space.tree(),
-               [&](uint64_t sequence, std::span<const Location> locations) {
-                 const size_t count = std::min(locations.size(), limit);
-                 AppendLocations(locations.first(count), *reply.mutable_locations());
-                 if (range == nullptr || range->end() != sequence) {
-                   range = reply.add_ranges();
-                   range->set_first(sequence);
-                 }
-                 range->set_end(sequence + count);
-                 limit -= count;
-                 return limit > 0;
-               });
-  return reply;
+  return ReadQueuePage(queue(), context_.state.name_space.tree(), page, limit);
 }
 
 pb::GarbageReply GarbageService::DescribeQueue() const {
@@ -230,6 +261,8 @@ pb::GarbageReply GarbageService::DescribeQueue() const {
   *reply.mutable_header() = queue().header();
   reply.mutable_header()->clear_timestamps();
   reply.set_has_unqueued_trees(name_space.store().HasReleasedGarbage());
+  reply.set_candidate_count(name_space.store().candidate_queue().location_count());
+  reply.set_next_candidate_sequence(name_space.store().candidate_queue().next_sequence());
   reply.set_has_partitions(name_space.partitions().size() > 0 || name_space.HasTrash());
   reply.set_max_known_shard(FindMaxKnownShard(context_));
   reply.set_incarnation(context_.state.recovery.incarnation());

@@ -62,7 +62,8 @@ uint64_t PartitionSizer::EstimateBytes(const Partition& partition) const {
   const double fraction = std::min(measurement->EstimateEntryCount() / store.GetEntryCount(), 1.0);
   const uint64_t tree_bytes = store.tree().GetMemoryBytes();
   const uint64_t queue_bytes =
-      store.garbage_queue().header().location_count() * kTypicalGarbageLocationBytes;
+      (store.garbage_queue().header().location_count() + store.candidate_queue().location_count()) *
+      kTypicalGarbageLocationBytes;
   return std::llround(fraction * (tree_bytes - std::min(tree_bytes, queue_bytes)));
 }
 

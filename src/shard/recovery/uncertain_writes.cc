@@ -74,6 +74,7 @@ std::optional<pb::UncertainWrites> DescribeUncertainWrites(
   if (writes.paths().empty()) return std::nullopt;
   writes.set_next_garbage_sequence(
       state.name_space.store().garbage_queue().header().next_sequence());
+  writes.set_next_candidate_sequence(state.name_space.store().candidate_queue().next_sequence());
   for (const auto& [number, record] : state.transactions) {
     if (record.committed()) writes.add_committed_transaction_numbers(number);
   }
@@ -88,6 +89,7 @@ void ApplyUncertainWrites(ShardState& state, const pb::UncertainWrites& writes) 
   store.RemoveQueuedLocations(
       std::max(writes.next_garbage_sequence(), store.garbage_queue().header().deliverable_end()),
       UINT64_MAX);
+  store.RemoveCandidatesFrom(writes.next_candidate_sequence());
   store.KeepLocationsOfReleasedGarbage();
   for (auto& [number, record] : state.transactions) {
     if (record.committed() &&

@@ -1,8 +1,35 @@
 #include <algorithm>
 
+#include "base/attribute_block.h"
+#include "base/injected_bug.h"
 #include "shard/state/apply_command.h"
 
 namespace ridgeway {
+namespace {
+
+// The reply's id is the number of queued locations.
+CommandResult ApplySweep(ShardState& state, const pb::SweepCommand& sweep) {
+  EntryStore& store = state.name_space.store();
+  if ((sweep.incarnation() != state.recovery.incarnation() ||
+       store.garbage_queue().is_suspended() ||
+       sweep.suspension_count() != store.garbage_queue().header().suspension_count()) &&
+      !IsBugInjected("sweep_ignores_suspension")) {
+    return CommandResult::FromError(
+        ErrorCode::kVersionMismatch,
+        "a restore, an import or a recovery has started during the sweep; repeat it");
+  }
+  const std::string& bits = sweep.unreferenced_bits();
+  const auto is_unreferenced = [&](uint64_t sequence) {
+    const uint64_t index = sequence - sweep.range().first();
+    return index / 8 < bits.size() && (static_cast<uint8_t>(bits[index / 8]) >> index % 8 & 1) != 0;
+  };
+  CommandResult result;
+  result.reply.set_id(
+      store.SweepCandidates(sweep.range().first(), sweep.range().end(), is_unreferenced));
+  return result;
+}
+
+}  // namespace
 
 CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& command) {
   EntryStore& store = state.name_space.store();
@@ -17,6 +44,8 @@ CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& c
           ErrorCode::kNoSpace,
           "the garbage queue has too many suspensions, or the reason is too long");
     case pb::GarbageCommand::kResume:
+      // A suspension can also start by a migration or a recovery, but it ends only here.
+      if (state.feature_version >= kAttributeFeatureVersion) queue.CountSuspension();
       queue.Resume(command.resume());
       break;
     case pb::GarbageCommand::kAcknowledge: {
@@ -35,6 +64,8 @@ CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& c
         store.RemoveQueuedLocations(range.first(), range.end());
       }
       break;
+    case pb::GarbageCommand::kSweep:
+      return ApplySweep(state, command.sweep());
     case pb::GarbageCommand::kAddTimestamp:
       queue.AddTimestamp(command.add_timestamp());
       break;

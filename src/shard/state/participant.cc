@@ -7,6 +7,7 @@
 #include "namespace/moved_entries.h"
 #include "namespace/nesting.h"
 #include "namespace/quota.h"
+#include "namespace/shared_files.h"
 #include "shard/cut/scan_cuts.h"
 #include "shard/recovery/suspension.h"
 #include "shard/state/apply_command.h"
@@ -99,6 +100,7 @@ CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent
 
   CommandResult result;
   if (slot.exists) {
+    OmitSharedLocations(state.name_space.store(), slot.entry.attributes);
     AppendReplyEntry(slot.entry.attributes, *result.reply.mutable_replaced_entry(),
                      state.name_space.GetVersionBase(slot.entry.attributes.id));
   }

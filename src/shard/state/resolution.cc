@@ -7,6 +7,7 @@
 #include "namespace/moved_entries.h"
 #include "namespace/nesting.h"
 #include "namespace/quota.h"
+#include "namespace/shared_files.h"
 #include "namespace/trash.h"
 #include "shard/state/apply_command.h"
 #include "shard/state/change_recording.h"
@@ -50,7 +51,7 @@ void CommitDestination(ShardState& state, const pb::DestinationIntent& destinati
     RIDGEWAY_COVER("garbage.released_by_transaction");
     const pb::GarbageQueueHeader& queue = name_space.store().garbage_queue().header();
     const uint64_t first_sequence = queue.next_sequence();
-    name_space.store().QueueLocations(slot.entry.attributes.locations,
+    name_space.store().QueueLocations(slot.entry.attributes,
                                       GetMovedEntry(destination.entries()).attributes.locations);
     if (const Partition& partition = *slot.parent.partition; partition.quota) {
       state.garbage_attribution.AddRelease(partition.directory_id, first_sequence, queue);
@@ -64,6 +65,13 @@ void CommitDestination(ShardState& state, const pb::DestinationIntent& destinati
   if (destination.records_nesting()) {
     RecordNesting(name_space, *slot.parent.partition, slot.path,
                   GetMovedEntry(destination.entries()).nesting_bytes);
+  }
+  if (slot.exists && slot.entry.attributes.is_shared()) {
+    StoredEntry file = GetMovedEntry(destination.entries());
+    if (InheritSharedFlag(slot.entry.attributes, file.attributes)) {
+      name_space.PutEntry(*slot.parent.partition, slot.key, file);
+      return AddUsage(*slot.parent.partition, Usage::FromEntry(file.attributes));
+    }
   }
   if (!destination.has_stream()) {
     return InsertMovedEntries(name_space, slot, destination.entries(),

@@ -15,4 +15,28 @@ void RemoveSharingFiles(World& world, Actor& actor) {
   actor.Sleep(200ms);
 }
 
+std::vector<std::string> ListSealedPaths(World& world) {
+  std::vector<std::string> paths;
+  for (const auto& [id, shard] : world.observer().shards()) {
+    for (const pb::Partition& partition : shard.partitions) {
+      if (Entry{.attribute_block = partition.directory_attribute_block()}.GetSealId()) {
+        paths.push_back(partition.route().prefix());
+      }
+    }
+  }
+  return paths;
+}
+
+void UnsealTree(World& world, Actor& actor, const std::string& path) {
+  World::AwaitCall(actor, [&](const auto& done) {
+    world.clients().StartCall(
+        {.operation = "unseal_tree", .path = path}, done,
+        [&](AsyncClient& client, const auto& callback) { client.UnsealTree(path, callback); });
+  });
+}
+
+void UnsealAllTrees(World& world, Actor& actor) {
+  for (const std::string& path : ListSealedPaths(world)) UnsealTree(world, actor, path);
+}
+
 }  // namespace ridgeway::simulation

@@ -8,4 +8,8 @@ namespace ridgeway::simulation {
 // recover-shard` ask the operator to do.
 void RemoveSharingFiles(World& world, Actor& actor);
 
+std::vector<std::string> ListSealedPaths(World& world);
+void UnsealTree(World& world, Actor& actor, const std::string& path);
+void UnsealAllTrees(World& world, Actor& actor);
+
 }  // namespace ridgeway::simulation

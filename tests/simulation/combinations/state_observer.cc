@@ -10,7 +10,8 @@ namespace {
 
 void AddEntry(std::string path, const StoredEntry& stored, std::map<EntryId, EntryView>& entries) {
   const Entry& entry = stored.attributes;
-  EntryView view{std::move(path), entry.is_directory(), entry.size, entry.version};
+  EntryView view{std::move(path), entry.is_directory(), entry.size, entry.version,
+                 entry.is_shared()};
   for (const Location& location : entry.locations) {
     if (location.server == kTrackedServer) view.objects.push_back(location.object);
   }
@@ -95,15 +96,16 @@ void StateObserver::PollReplicas() {
 
 void StateObserver::UpdateShard(NodeId node, const raft::Group& group, const ShardState& state) {
   ShardView& view = shards_[state.shard()];
-  const ShardView previous =
-      std::exchange(view, {.id = state.shard(),
-                           .index = group.GetAppliedIndex(),
-                           .term = group.GetTerm(),
-                           .node = node,
-                           .voters = group.GetMembership().voters,
-                           .recovery = state.recovery,
-                           .garbage = state.name_space.store().garbage_queue().header(),
-                           .transactions = state.transactions});
+  const ShardView previous = std::exchange(
+      view, {.id = state.shard(),
+             .index = group.GetAppliedIndex(),
+             .term = group.GetTerm(),
+             .node = node,
+             .voters = group.GetMembership().voters,
+             .recovery = state.recovery,
+             .garbage = state.name_space.store().garbage_queue().header(),
+             .candidate_count = state.name_space.store().candidate_queue().location_count(),
+             .transactions = state.transactions});
   const EntryTree& tree = state.name_space.tree();
   std::vector<Partition*> partitions = state.name_space.partitions().FindBelow("/");
   std::ranges::copy(state.name_space.partitions().FindBelow(kTrashPath),
@@ -142,12 +144,16 @@ void StateObserver::VisitEntries(
 
 std::map<ObjectId, std::vector<std::string>> StateObserver::FindSharedObjects() const {
   std::map<ObjectId, std::vector<std::string>> owner_paths;
+  std::set<ObjectId> unmarked_objects;
   std::set<EntryId> ids;  // During a rename, two shards can have one entry.
   VisitEntries([&](const ShardView&, EntryId id, const EntryView& entry) {
     if (!ids.insert(id).second) return;
     for (const ObjectId object : entry.objects) owner_paths[object].push_back(entry.path);
+    if (!entry.is_shared) unmarked_objects.insert(entry.objects.begin(), entry.objects.end());
   });
-  std::erase_if(owner_paths, [](const auto& item) { return item.second.size() == 1; });
+  std::erase_if(owner_paths, [&](const auto& item) {
+    return item.second.size() == 1 || !unmarked_objects.contains(item.first);
+  });
   return owner_paths;
 }
 

@@ -28,6 +28,7 @@ struct EntryView {
   bool is_directory = false;
   uint64_t size = 0;
   uint64_t version_counter = 0;
+  bool is_shared = false;
   std::vector<ObjectId> objects;
 };
 
@@ -50,6 +51,7 @@ struct ShardView {
   std::vector<NodeId> voters;
   pb::RecoveryState recovery;
   pb::GarbageQueueHeader garbage;
+  uint64_t candidate_count = 0;
   std::map<EntryId, EntryView> entries;  // Live or in the trash.
   std::vector<pb::Partition> partitions;
   std::map<uint64_t, IntentView> intents;
@@ -81,7 +83,7 @@ class StateObserver {
   void VisitEntries(
       absl::FunctionRef<void(const ShardView&, EntryId, const EntryView&)> visit) const;
 
-  // Returns the paths of the owners of each object that has several.
+  // Returns the paths of the owners of each object that has several, unless all are shared.
   std::map<ObjectId, std::vector<std::string>> FindSharedObjects() const;
 
   // True if any shard has the entry, or an intent that would add it.

@@ -17,7 +17,7 @@ using testing::ElementsAre;
 Result<SharedLocations> SearchFiles(const Files& files, const SharingLimits& limits) {
   const auto walk_owners = [&](OwnerVisitor visit) {
     for (const auto& [name, locations] : files)
-      RIDGEWAY_RETURN_IF_ERROR(visit("/", name, locations));
+      RIDGEWAY_RETURN_IF_ERROR(visit("/", name, locations, name.starts_with("marked")));
     return Status();
   };
   return FindSharedLocations(walk_owners, limits);
@@ -52,6 +52,16 @@ TEST(SharedLocationsTest, AgreesWithAModelForEachRunLength) {
 TEST(SharedLocationsTest, FileThatRepeatsALocationIsOneOwner) {
   EXPECT_TRUE(
       SearchFiles({{"a", {{0, 0}, {1, 0}, {0, 0}}}, {"b", {{0, 1}}}, {"c", {}}}, {})->empty());
+}
+
+TEST(SharedLocationsTest, CountsOnlyLocationsWithAnUnmarkedOwner) {
+  const Result<SharedLocations> shared = SearchFiles({{"marked1", {{7, 1}, {7, 2}}},
+                                                      {"marked2", {{7, 1}}},
+                                                      {"a", {{7, 2}, {7, 3}}},
+                                                      {"b", {{7, 3}}}},
+                                                     {.run_length = 2});
+  EXPECT_EQ(shared->count, 2U);
+  EXPECT_THAT(shared->partly_marked, ElementsAre(Location{7, 2}));
 }
 
 TEST(SharedLocationsTest, CountsWhatExceedsTheLimits) {

@@ -46,12 +46,12 @@ TEST(RequestExtensionsTest, RefusesEveryTruncationOfTheFields) {
 }
 
 TEST(RequestExtensionsTest, RefusesWhatOnlyAShardMaySet) {
-  for (const std::string& block :
-       {ReplaceSealId("", 7), AttributeFields{.flags = AttributeFields::kShared}.Encode()}) {
-    for (const Operation operation : {Operation::kCreate, Operation::kMkdir, Operation::kUpdate}) {
-      EXPECT_EQ(CheckExtensions(operation, kAttributesExtension, EncodeField(block)),
-                ErrorCode::kInvalidArgument);
-    }
+  const std::string shared = AttributeFields{.flags = AttributeFields::kShared}.Encode();
+  for (const Operation operation : {Operation::kCreate, Operation::kMkdir, Operation::kUpdate}) {
+    EXPECT_EQ(CheckExtensions(operation, kAttributesExtension, EncodeField(ReplaceSealId("", 7))),
+              ErrorCode::kInvalidArgument);
+    EXPECT_EQ(CheckExtensions(operation, kAttributesExtension, EncodeField(shared)),
+              operation == Operation::kMkdir ? ErrorCode::kInvalidArgument : ErrorCode::kOk);
   }
 }
 

@@ -1,11 +1,13 @@
 #include "base/path.h"
 #include "simulation/combinations/feature.h"
 #include "simulation/combinations/models/call_log.h"
+#include "simulation/combinations/models/object_store.h"
 
 namespace ridgeway::simulation {
 namespace {
 
 // A live file leaves the namespace of an online shard only through a call that may have succeeded.
+// A clone also removes its staged copies.
 class FileRemovalChecker final : public Feature {
  public:
   using Feature::Feature;
@@ -29,7 +31,8 @@ class FileRemovalChecker final : public Feature {
     if (before.is_offline() || before.incarnation() != after.incarnation()) return;
     for (const auto& [id, entry] : before.entries) {
       if (entry.is_directory || after.entries.contains(id) || IsTrashPath(entry.path) ||
-          world_.observer().HasCopyOf(id))
+          world_.observer().HasCopyOf(id) ||
+          entry.path.find(kStagingComponent) != std::string::npos)
         continue;
       if (calls_->HasPossibleCause(
               before.GetEarliestDecisionTime(Now()),

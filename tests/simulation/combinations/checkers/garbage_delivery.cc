@@ -11,6 +11,7 @@ constexpr Duration kSettlingTime = 3s;
 
 // A collector gets exactly the objects that files have lost while the queue was on: none leaks, and
 // none is queued while it is off. An empty batch means that none is due.
+// The object of a shared file is due only after a sweep.
 class GarbageDeliveryChecker final : public Feature {
  public:
   using Feature::Feature;
@@ -34,6 +35,9 @@ class GarbageDeliveryChecker final : public Feature {
   }
 
   std::string DescribeRemainingWork() override {
+    std::erase_if(undelivered_, [&](const auto& item) {
+      return store_->GetObject(item.first).has_orphaned_copy;
+    });
     if (undelivered_.empty()) return {};
     const auto& [id, release] = *undelivered_.begin();
     return fmt::format("object {}, which shard {} released at index {}, has leaked", id,
@@ -95,13 +99,17 @@ class GarbageDeliveryChecker final : public Feature {
       blocked_times_[after.id] = Now();
     if (before.incarnation() == after.incarnation()) return;
     last_recovery_time_ = Now();
-    std::erase_if(undelivered_, [&](const auto& item) { return item.second.shard == after.id; });
+    // A sweep queues an object on any of the shards that have released it.
+    std::erase_if(undelivered_, [&](const auto& item) {
+      return item.second.shard == after.id || store_->GetObject(item.first).was_shared;
+    });
     for (auto& [id, may_be_queued] : may_be_queued_) may_be_queued = true;
   }
 
   void CheckDelivery(const ObjectId& id, const CallRecord& /*read*/) {
     undelivered_.erase(id);
-    if (may_be_queued_.contains(id) && !may_be_queued_[id]) {
+    // No signal tells of a release on a shard that has another owner.
+    if (may_be_queued_.contains(id) && !may_be_queued_[id] && !store_->GetObject(id).was_shared) {
       world_.Fail("object {} was delivered, but its file lost it while the queue was off", id);
     }
   }
@@ -123,7 +131,7 @@ class GarbageDeliveryChecker final : public Feature {
     for (const auto& [id, release] : undelivered_) {
       // A fault can postpone the dating of a release.
       if (std::max(release.time, world_.GetStableSince()) + delay * 1.02 > start ||
-          !MustDeliver(release.shard, start))
+          !MustDeliver(release.shard, start) || store_->GetObject(id).was_shared)
         continue;
       return world_.Fail("a batch of garbage was empty, but object {} on shard {} is due", id,
                          release.shard);

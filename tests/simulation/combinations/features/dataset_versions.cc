@@ -1,6 +1,7 @@
 #include "base/path.h"
 #include "simulation/combinations/feature.h"
 #include "simulation/combinations/path_generator.h"
+#include "simulation/combinations/procedures.h"
 
 namespace ridgeway::simulation {
 namespace {
@@ -36,9 +37,7 @@ class DatasetVersions final : public Feature {
   }
 
   // The procedures of other features remove files.
-  void CompleteProcedures(Actor& actor) override {
-    for (const std::string& path : ListSealedPaths()) Unseal(actor, path);
-  }
+  void CompleteProcedures(Actor& actor) override { UnsealAllTrees(world_, actor); }
 
   // A boundary's lookup reads its first fragment, and its parent's listing reads its entry.
   void CheckFinalState(Actor& actor) override {
@@ -70,6 +69,7 @@ class DatasetVersions final : public Feature {
   void CheckEntry(std::string_view path, const Entry& entry) {
     Attributes attributes = entry.GetAttributes();
     attributes.link_target.reset();
+    attributes.is_shared = false;
     if (attributes.uid && attributes != MakeAttributes(*attributes.uid)) {
       world_.Fail("{} has attributes that no write has set together", path);
     }
@@ -102,31 +102,11 @@ class DatasetVersions final : public Feature {
         [&](AsyncClient& client, const auto& done) { client.Update(path, options, done); });
   }
 
-  std::vector<std::string> ListSealedPaths() {
-    std::vector<std::string> paths;
-    for (const auto& [id, shard] : world_.observer().shards()) {
-      for (const pb::Partition& partition : shard.partitions) {
-        if (Entry{.attribute_block = partition.directory_attribute_block()}.GetSealId()) {
-          paths.push_back(partition.route().prefix());
-        }
-      }
-    }
-    return paths;
-  }
-
-  void Unseal(Actor& actor, const std::string& path) {
-    World::AwaitCall(actor, [&](const auto& done) {
-      world_.clients().StartCall(
-          {.operation = "unseal_tree", .path = path}, done,
-          [&](AsyncClient& client, const auto& callback) { client.UnsealTree(path, callback); });
-    });
-  }
-
   // Few trees are sealed at a time, so that the other workloads go on.
   void ChangeSeal(Actor& actor) {
-    const std::vector<std::string> sealed_paths = ListSealedPaths();
+    const std::vector<std::string> sealed_paths = ListSealedPaths(world_);
     if (random_.GenerateBelow(3) < sealed_paths.size())
-      return Unseal(actor, ChooseFrom(sealed_paths));
+      return UnsealTree(world_, actor, ChooseFrom(sealed_paths));
     const std::string path = paths_.SelectSubdirectory();
     world_.clients().StartCall(
         {.operation = "seal_tree", .path = path},
@@ -189,6 +169,10 @@ class DatasetVersions final : public Feature {
     if (before.is_offline() || after.is_offline() || before.incarnation() != after.incarnation() ||
         !std::ranges::equal(before.partitions, after.partitions, {}, get_version, get_version)) {
       return;
+    }
+    // Such an import commits and merges in one step, so the partitions look unchanged.
+    for (const auto& [id, view] : before.intents) {
+      if (view.intent.staged().merges_into_parent() && !after.intents.contains(id)) return;
     }
     const auto check_entries = [&](const ShardView& shard, const ShardView& other) {
       for (const auto& [id, entry] : shard.entries) {

@@ -22,18 +22,54 @@ ObjectStore::ObjectStore(World& world) : world_(world) {
   world.clients().call_ended.Subscribe(this, &ObjectStore::FreeDeliveredObjects);
 }
 
+bool ObjectStore::HasOtherMarkedOwner(ObjectId object, EntryId copy_id) const {
+  const auto is_owner = [&](const auto& item) {
+    return item.first != copy_id && item.second.is_shared &&
+           std::ranges::count(item.second.objects, object) > 0;
+  };
+  for (const auto& [shard_id, shard] : world_.observer().shards()) {
+    if (std::ranges::any_of(shard.entries, is_owner)) return true;
+    for (const auto& [intent_id, intent] : shard.intents) {
+      if (std::ranges::any_of(intent.incoming_entries, is_owner)) return true;
+    }
+  }
+  return false;
+}
+
+void ObjectStore::RecordSharedFiles(const ShardView& after) {
+  for (const auto& [id, entry] : after.entries) {
+    const bool is_new = known_ids_.insert(id).second;
+    if (!entry.is_shared) continue;
+    const size_t staging_index = entry.path.find(kStagingComponent);
+    const bool is_new_copy = is_new && staging_index != std::string::npos;
+    for (const ObjectId object : entry.objects) {
+      objects_[object].was_shared = true;
+      if (!is_new_copy || HasOtherMarkedOwner(object, id)) continue;
+      objects_[object].has_orphaned_copy = true;
+      const size_t separator = std::min(entry.path.find('/', staging_index + 1), entry.path.size());
+      orphaned_copies_[id] = {world_.Now(), entry.path.substr(separator)};
+    }
+  }
+}
+
+const ObjectStore::OrphanedCopy* ObjectStore::FindOrphanedCopy(EntryId id) const {
+  const auto copy = orphaned_copies_.find(id);
+  return copy == orphaned_copies_.end() ? nullptr : &copy->second;
+}
+
 void ObjectStore::UpdateOwners(const ShardView& before, const ShardView& after) {
+  RecordSharedFiles(after);
   const std::vector<ObjectId> old_objects = ListServedObjects(before);
   const std::vector<ObjectId> new_objects = ListServedObjects(after);
   for (const ObjectId id : old_objects) {
     if (std::ranges::binary_search(new_objects, id)) continue;
     objects_[id].owners.erase(after.id);
-    object_lost.Emit(id, before, after);
+    if (!objects_[id].has_orphaned_copy) object_lost.Emit(id, before, after);
   }
   for (const ObjectId id : new_objects) {
     if (std::ranges::binary_search(old_objects, id)) continue;
     objects_[id].owners[after.id] = world_.Now();
-    object_gained.Emit(id, before, after);
+    if (!objects_[id].has_orphaned_copy) object_gained.Emit(id, before, after);
   }
 }
 
@@ -41,7 +77,7 @@ void ObjectStore::FreeDeliveredObjects(const CallRecord& call) {
   if (call.operation != "read_garbage" || !call.status.ok()) return;
   for (const Location& location : call.GetValue<GarbageBatch>().locations) {
     if (location.server != kTrackedServer) continue;
-    object_delivered.Emit(location.object, call);
+    if (!objects_[location.object].has_orphaned_copy) object_delivered.Emit(location.object, call);
     objects_[location.object].is_freed = true;
   }
 }

@@ -7,6 +7,9 @@
 
 namespace ridgeway::simulation {
 
+// Starts the name of a copy of shared files that is not published yet.
+inline constexpr std::string_view kStagingComponent = "/.ridgeway-clone-";
+
 // The storage servers: which shards have a file with each object, and whether a collector has freed
 // it.
 class ObjectStore {
@@ -16,11 +19,21 @@ class ObjectStore {
     // it.
     std::map<ShardId, TimePoint> owners;
     bool is_freed = false;
+    bool was_shared = false;
+    bool has_orphaned_copy = false;  // Nothing is promised for it then, and no signal names it.
+  };
+
+  // A staged file that was created after all marked files had lost one of its objects.
+  struct OrphanedCopy {
+    TimePoint time;
+    std::string relative_path;  // Below its staging directory, from the separator on.
   };
 
   explicit ObjectStore(World& world);
 
   const Object& GetObject(ObjectId id) { return objects_[id]; }
+
+  const OrphanedCopy* FindOrphanedCopy(EntryId id) const;
 
   std::set<ObjectId> ListFreedObjects() const;
 
@@ -35,11 +48,15 @@ class ObjectStore {
   Signal<ObjectId, CallRecord> object_delivered;
 
  private:
+  void RecordSharedFiles(const ShardView& after);
+  bool HasOtherMarkedOwner(ObjectId object, EntryId copy_id) const;
   void UpdateOwners(const ShardView& before, const ShardView& after);
   void FreeDeliveredObjects(const CallRecord& call);
 
   World& world_;
   std::map<ObjectId, Object> objects_;
+  std::set<EntryId> known_ids_;
+  std::map<EntryId, OrphanedCopy> orphaned_copies_;
 };
 
 }  // namespace ridgeway::simulation

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cli/session.h"
+#include "cli/transfer/importer.h"
+#include "cli/transfer/input_index.h"
+
+// An import can create a file whose location is in the garbage queue, as after the delete of the
+// file that an outdated input describes. So it runs under the guard of a restore.
+namespace ridgeway {
+
+struct ImportGuardOptions {
+  std::optional<std::string> mirror_path;  // Canonical.
+  bool accepts_freed_data = false;
+};
+
+// Returns false if no collector can get or have got a location, or if the credential lacks the
+// admin role, without which it cannot read the queue. Does not need every shard.
+Result<bool> NeedsGarbageGuard(Session& session);
+
+// Suspends the delivery, and fails if a shard knows that it has delivered a location of `input`.
+// Otherwise calls `write_entries` with `options` and the guard's hooks, and then removes the
+// locations of `input` from the queue. Only for a mirror, or an input with shared files, does it
+// search the namespace for other owners.
+Status RunUnderGarbageGuard(Session& session, const InputIndex& input,
+                            const ImportGuardOptions& guard_options, ImportOptions options,
+                            absl::FunctionRef<Status(const ImportOptions&)> write_entries);
+
+}  // namespace ridgeway

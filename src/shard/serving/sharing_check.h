@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string_view>
+
+#include "namespace/namespace.h"
+#include "protocol/frame.h"
+#include "runtime/client_port.h"
+
+namespace ridgeway {
+
+// Returns why the leader refuses the write `request` with permission_denied, or an empty string. It
+// protects shared files from programs that free data themselves. The garbage queue needs no such
+// check, so this one may miss a flag that is not applied yet.
+std::string_view FindSharingRefusal(const Namespace& name_space, const ClientOrigin& origin,
+                                    const Request& request);
+
+}  // namespace ridgeway

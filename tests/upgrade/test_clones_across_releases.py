@@ -1,0 +1,32 @@
+"""Shared files with nodes and clients of the previous release."""
+
+from local_cluster import wait_until
+from mixed_cluster import CURRENT, PREVIOUS, run_previous_cluster
+from test_attributes_across_releases import evaluate, start_client
+
+
+def test_old_clients_cannot_free_shared_data(tmp_path):
+    with (run_previous_cluster(tmp_path / "cluster") as cluster,
+          start_client(cluster, PREVIOUS) as old_client,
+          start_client(cluster, CURRENT) as new_client):
+        cluster.run("garbage", "enable", "--delay", 0)
+        cluster.run("import", "-", stdin=b"path,locations\n/v1/a,7:1\n/v1/b,7:2\n")
+        assert "needs feature version 6" in evaluate(new_client, "client.clone_tree('/v1', '/v2')")
+        assert cluster.run_json("garbage", "sweep")["candidate_count"] == 0
+        cluster.restart_nodes(cluster.get_node_numbers(), CURRENT)
+        cluster.wait_for_newest_feature_version()
+        wait_until(lambda: evaluate(new_client, "client.seal_tree('/v1')").isdigit(),
+                   "the raise in the map of the client's node")
+        assert "file_count=2" in evaluate(new_client, "client.clone_tree('/v1', '/v2')")
+
+        for expression in ("client.delete('/v2/a')", "client.create('/v2/a', replace=True)",
+                           "client.update('/v2/a', locations=[])",
+                           "client.rename('/v2/b', '/v2/a', replace=True)"):
+            result = evaluate(old_client, expression)
+            assert result.startswith("PermissionError") and "upgrade the client" in result
+        assert evaluate(old_client, "client.rename('/v2/b', '/v2/c')") == "None"
+        assert evaluate(old_client, "client.lookup('/v2/c').locations[0].object") == "2"
+        assert evaluate(old_client, "client.remove_tree('/v2', permanent=True)") == "None"
+        assert cluster.run_json("garbage", "sweep") == {"candidate_count": 2, "queued_count": 0}
+        assert evaluate(old_client, "client.read_garbage().locations") == "[]"
+        cluster.assert_equal_replicas()
