@@ -47,12 +47,33 @@ took over 316 ms, since a follower now confirms reads with a leader whose first 
 At 30% loss, TCP stalls for seconds, and its connection closes after 700 ms, with the keys of the datagrams. Raft now sends each small message as three datagrams on such a link, and the keys outlive a connection that timed out.
 The two were not measured apart. A run with neither in effect failed 2,198 requests.
 
+## Among peers that lack CPU time
+
+A peer with a fault of any kind excused every fault. So a lossy or slow host kept its leaderships while the others were starved. A peer's lack of CPU time now excuses only a lack of CPU time.
+
+That alone was wrong. With peers that paused for 450 ms at a time, the one healthy host counted their late replies as its own packet loss, and declared a local fault. A late reply from a peer that
+lacks CPU time now clears the score of that link. `LateRepliesOfStarvedHostsAreNoLocalPacketLoss` fails without that.
+
+## A slow log waits for the next step
+
+A busy log starts its next commit as the last one ends. The answer to that commit, such as the new leader's first entry after a vote, arrives a millisecond later, and so always waits for two commits.
+After a commit of 500 ms or more, the log now waits 30 ms, which costs at most 6% of its rate. A failover through it takes four commits in place of six.
+
+The slowest write beside a dead host, simulated with four seeds. The simulated disk also takes a whole sync's time for each measurement of its free space, which it does once a second.
+
+| Latency of the disk | Before | After |
+| --- | --- | --- |
+| 0.6 s | 4.7 to 5.2 s | 3.0 to 3.6 s |
+| 1 s, where the measurement fell between all commits | 7.5 to 8.1 s | The same |
+| 1.15 s | 11 to 34 writes timed out | 7.1 to 7.8 s |
+| 2.2 s | 74 to 186 timed out | 27 to 85, in three seeds |
+
 ## What remains
 
-- The copies of datagrams need the same verdict as a handover. With four busy processes on the nodes' four cores, the healthy nodes had faults too, and 245 requests failed.
+- The copies of datagrams need the same verdict as a handover. With four busy processes on the nodes' four cores, 245 requests failed. That run preceded the change for starved peers.
 - Entries above 1,180 bytes, calls and reports still use TCP on a lossy link.
 - A repaired host cannot be declared healthy by a command, and an emptied one with a slow disk is tried again every 10 minutes.
-- A new leader serves writes after two commits of the slow voter, each of which can wait for an earlier sync. That is up to four syncs, against a goal of three.
+- Syncs of over about 2.4 s still outlast the default timeout of a write, since the only majority needs four of them.
 - A node of 0.2.0 does not report that it declines transfers. The rolling upgrade stayed unsettled for 120 s in one run beside four busy processes, and passed twice without them.
 - A shard's rebuild starts only once it has a leader again.
 - While a host is down, a few lookups still take 210 ms. By reading, the client refuses a hedge if the only other replica counts as slow.

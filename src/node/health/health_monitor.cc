@@ -132,11 +132,13 @@ void HealthMonitor::HandleProbe(NodeId sender, const pb::HealthProbe& probe) {
   Witness& witness = found->second;
   if (const uint64_t age = sequence_ - probe.sequence(); age < kTimeoutSampleCount) {
     witness.unanswered_probes.reset(age);
+  } else if (probe.is_short_of_cpu()) {
+    witness.loss_score = {};  // The witness is late, and not the link.
   }
   // The earlier probes were lost because the witness was down.
   if (probe.has_just_started()) witness = {};
   witness.reply_expiry = now + kReplyLifetime;
-  witness.has_recent_fault = probe.has_recent_fault();
+  witness.has_io_fault = probe.has_recent_fault();
   witness.is_short_of_cpu = probe.is_short_of_cpu();
 }
 
@@ -159,11 +161,13 @@ void HealthMonitor::UpdateFault() {
     if (sample_time_ >= witness.reply_expiry) continue;
     ++responsive_count;
     const bool shares_shortage = fault == pb::NODE_FAULT_CPU_STARVATION && witness.is_short_of_cpu;
-    if (!witness.has_recent_fault && !shares_shortage) ++faultless_count;
+    if (!witness.has_io_fault && !shares_shortage) ++faultless_count;
   }
   if (level >= FaultScore::kSuspectLevel) {
     probe_expiry_ = sample_time_ + kProbePeriod;
-    recent_fault_expiry_ = sample_time_ + kRecentFaultPeriod;
+    // A lack of CPU time explains no slow disk and no packet loss on another host.
+    (fault == pb::NODE_FAULT_CPU_STARVATION ? cpu_shortage_expiry_ : io_fault_expiry_) =
+        sample_time_ + kRecentFaultPeriod;
   }
   const bool exceeds_limit = level >= (fault_ == pb::NODE_FAULT_NONE ? FaultScore::kFaultLevel
                                                                      : FaultScore::kSuspectLevel);
@@ -189,7 +193,8 @@ void HealthMonitor::UpdateFault() {
 pb::HealthProbe HealthMonitor::CreateProbe(uint64_t sequence) const {
   pb::HealthProbe probe;
   probe.set_sequence(sequence);
-  probe.set_has_recent_fault(dependencies_.loop.Now() < recent_fault_expiry_);
+  // A lack of CPU time has the next field, and is not part of this one.
+  probe.set_has_recent_fault(dependencies_.loop.Now() < io_fault_expiry_);
   probe.set_is_short_of_cpu(dependencies_.loop.Now() < cpu_shortage_expiry_);
   probe.set_has_just_started(dependencies_.loop.Now() < start_time_ + kStartPeriod);
   // Copies of datagrams would make a general congestion worse.

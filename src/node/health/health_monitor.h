@@ -18,8 +18,9 @@ namespace ridgeway {
 // *witnesses*: the nodes that share a group with it, and a few others. Its network is as good as
 // the link to the best of them.
 //
-// The fault is *local* if most witnesses have had none lately, which excludes a general overload.
-// The node then hands over its leaderships, without the controller; see also HealthTracker.
+// The fault is *local* if most witnesses have had none lately that could have the same cause,
+// which excludes a general overload. The node then hands over its leaderships, without the
+// controller; see also HealthTracker.
 class HealthMonitor {
  public:
   struct Dependencies {
@@ -48,7 +49,7 @@ class HealthMonitor {
     size_t probe_count = 0;
     FaultScore loss_score;
     TimePoint reply_expiry;
-    bool has_recent_fault = false;
+    bool has_io_fault = false;  // Of its disk or its network.
     bool is_short_of_cpu = false;
   };
 
@@ -67,7 +68,7 @@ class HealthMonitor {
   FaultScore disk_score_;
   pb::NodeFault fault_ = pb::NODE_FAULT_NONE;
   bool is_fault_local_ = false;
-  TimePoint recent_fault_expiry_;
+  TimePoint io_fault_expiry_;
   TimePoint cpu_shortage_expiry_;
 
   std::map<NodeId, Witness> witnesses_;  // Empty while no probes are sent.

@@ -85,16 +85,18 @@ class UnhealthyHostTest : public ClusterFixture {
 
   void StartFault(size_t host, pb::NodeFault fault) {
     if (fault == pb::NODE_FAULT_PACKET_LOSS) SetLoss(host, 0.3);
-    if (fault == pb::NODE_FAULT_SLOW_DISK) SetDiskLatency(host, 1s);
+    if (fault == pb::NODE_FAULT_SLOW_DISK) SetDiskLatency(host, sync_latency_);
     if (fault == pb::NODE_FAULT_FLAPPING) {
       RepeatFault(15s, 500ms, [=, this](bool is_cut) { SetLoss(host, is_cut ? 1 : 0); });
     }
-    if (fault == pb::NODE_FAULT_CPU_STARVATION) {
-      RepeatFault(90ms, 10ms, [=, this](bool is_paused) {
-        ForEachMachine(host,
-                       [&](Machine& machine) { is_paused ? machine.Pause() : machine.Resume(); });
-      });
-    }
+    if (fault == pb::NODE_FAULT_CPU_STARVATION) StarveHost(host, 90ms);
+  }
+
+  void StarveHost(size_t host, Duration pause_duration) {
+    RepeatFault(pause_duration, pause_duration / 9, [=, this](bool is_paused) {
+      ForEachMachine(host,
+                     [&](Machine& machine) { is_paused ? machine.Pause() : machine.Resume(); });
+    });
   }
 
   size_t CountReplicas(size_t host, bool counts_only_leaders = false) {
@@ -203,7 +205,26 @@ class UnhealthyHostTest : public ClusterFixture {
     EXPECT_THAT(GetReliableStatus().warnings(), Contains(HasSubstr("so none is replaced")));
   }
 
+  // Each other host is paused for `pause_duration`, and then runs for a ninth of that.
+  void StarveOtherHosts(Duration pause_duration) {
+    for (size_t host = 1; host < cluster_->GetNodeCount() / kNodesPerHost; ++host) {
+      StarveHost(host, pause_duration);
+    }
+    simulator_.RunFor(3s);
+  }
+
+  void ExpectHandoverAmongStarvedHosts(pb::NodeFault fault) {
+    StartHosts();
+    StarveOtherHosts(90ms);
+    ASSERT_GT(CountReplicas(0, /*counts_only_leaders=*/true), 0);
+    StartFault(0, fault);
+    simulator_.RunFor(5s);
+    EXPECT_TRUE(cluster_->FindMember(0)->GetMetrics().load.is_fault_local());
+    EXPECT_EQ(CountReplicas(0, /*counts_only_leaders=*/true), 0);
+  }
+
   std::map<Address, double> loss_probabilities_;
+  Duration sync_latency_ = 1s;
   bool has_fault_ = true;
   int request_count_ = 0;
   Latencies lookups_;
@@ -223,6 +244,29 @@ TEST_P(UnhealthyHostTest, ShardsServeWithASlowHostBesideADeadOne) {
 
 TEST_P(UnhealthyHostTest, ShardsServeWithALossyHostBesideADeadOne) {
   ExpectServiceBesideADeadHost(pb::NODE_FAULT_PACKET_LOSS, 2s);
+}
+
+// The simulated disk takes as long for each measurement of its free space as for a sync.
+TEST_P(UnhealthyHostTest, NoWriteFailsWithVerySlowSyncsBesideADeadHost) {
+  sync_latency_ = 1150ms;
+  ExpectServiceBesideADeadHost(pb::NODE_FAULT_SLOW_DISK, 6s);
+}
+
+TEST_P(UnhealthyHostTest, LossyHostHandsOverAmongStarvedHosts) {
+  ExpectHandoverAmongStarvedHosts(pb::NODE_FAULT_PACKET_LOSS);
+}
+
+TEST_P(UnhealthyHostTest, SlowHostHandsOverAmongStarvedHosts) {
+  ExpectHandoverAmongStarvedHosts(pb::NODE_FAULT_SLOW_DISK);
+}
+
+TEST_P(UnhealthyHostTest, LateRepliesOfStarvedHostsAreNoLocalPacketLoss) {
+  StartHosts();
+  StarveOtherHosts(450ms);
+  for (int step = 0; step < 200; ++step) {
+    simulator_.RunFor(100ms);
+    ASSERT_FALSE(cluster_->FindMember(0)->GetMetrics().load.is_fault_local());
+  }
 }
 
 TEST_P(UnhealthyHostTest, GeneralStarvationMovesNoReplica) {
