@@ -142,6 +142,7 @@ class BurstRun {
                                 .byte = lookup_cost / 1000};
     for (size_t index = 0; index < options_.node_count; ++index) {
       GetNodeLoop(index).SetBatchingInterval(100us);
+      if (options_.thread_count > 0) GetNodeLoop(index).ModelThreads(options_.thread_count);
       if (options_.max_stall_ms > 0) ScheduleStall(cluster_.GetMachine(index));
     }
     simulator_.GetNetwork().SetFilter([this](const Message& message) {
@@ -314,6 +315,14 @@ LatencySummary BurstResult::Summarize(BurstClass traffic_class, Duration begin,
   std::ranges::sort(latencies);
   const size_t count = latencies.size();
   return {count, failed_count, latencies[count / 2], latencies[count * 99 / 100], latencies.back()};
+}
+
+double BurstResult::GetGoodput(Duration begin, Duration end) const {
+  const auto count = std::ranges::count_if(samples, [&](const Sample& sample) {
+    const Duration end_time = sample.start + sample.latency;
+    return !sample.has_failed && end_time >= begin && end_time < end;
+  });
+  return static_cast<double>(count) / ToSeconds(end - begin);
 }
 
 Duration BurstResult::GetDrainTime(Duration time) const {

@@ -23,6 +23,8 @@ enum class BurstLoss : uint8_t {
 struct BurstOptions {
   uint64_t seed = 1;
   size_t node_count = 32;
+  // Of each node. With 1 or 2, its pacer decides when it batches. With 0, it always does.
+  size_t thread_count = 0;
   size_t client_count = 2000;
   double node_capacity = 10'000;  // Lookups a second, on a node that does nothing else.
   double round_trip_ms = 15;
@@ -63,6 +65,9 @@ struct BurstResult {
 
   // Returns how long after `time` the last request ended that had started before it.
   Duration GetDrainTime(Duration time) const;
+
+  // Returns the successful requests a second that ended in [begin, end).
+  double GetGoodput(Duration begin, Duration end) const;
 
   // Covers the requests that started in [begin, end).
   LatencySummary Summarize(BurstClass traffic_class, Duration begin = 0s,

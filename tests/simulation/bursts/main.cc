@@ -28,6 +28,8 @@ int Main(int argument_count, char** arguments) {
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", options.seed);
   app.add_option("--nodes", options.node_count)->check(CLI::Range(3, 1000));
+  app.add_option("--threads", options.thread_count, "Of each node; 0 is one that always batches")
+      ->check(CLI::Range(0, 2));
   app.add_option("--clients", options.client_count)->check(CLI::PositiveNumber);
   app.add_option("--capacity", options.node_capacity, "Lookups a second that one node serves")
       ->check(CLI::PositiveNumber);
@@ -64,6 +66,8 @@ int Main(int argument_count, char** arguments) {
       static_cast<double>(result.attempt_count) / static_cast<double>(result.samples.size()),
       static_cast<double>(result.timeout_count) / static_cast<double>(result.samples.size()),
       result.GetDrainTime(FromSeconds(options.burst_s)) / 1ms);
+  fmt::print("{:.0f} answers/s during the burst\n",
+             result.GetGoodput(0s, FromSeconds(options.burst_s)));
   if (result.first_plan_delay) {
     fmt::print("first read plan after {} ms\n", *result.first_plan_delay / 1ms);
   }

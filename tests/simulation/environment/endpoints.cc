@@ -11,9 +11,28 @@ namespace {
 
 constexpr size_t kMaxQueuedDatagramCount = 8192;
 
-void ChargeMessage(Process& process, Duration CpuCosts::*fixed_cost, size_t bytes) {
+Duration GetMessageCost(Process& process, Duration CpuCosts::*fixed_cost, size_t bytes) {
   const CpuCosts& costs = process.GetSimulator().GetCpuCosts();
-  process.GetLoop().ChargeCpuTime(costs.*fixed_cost + costs.byte * static_cast<int64_t>(bytes));
+  return costs.*fixed_cost + costs.byte * static_cast<int64_t>(bytes);
+}
+
+void ChargePeerMessage(Process& process, size_t bytes) {
+  process.GetLoop().ChargeCpuTime(GetMessageCost(process, &CpuCosts::peer_message, bytes));
+}
+
+// Returns the delay until the I/O thread has done its part, if any.
+Duration ChargeClientFrame(Process& process, const ClientOrigin& origin,
+                           Duration CpuCosts::*fixed_cost, size_t bytes) {
+  const Duration cost = GetMessageCost(process, fixed_cost, bytes);
+  if (origin.connection_id == 0) return process.GetLoop().ChargeDatagramTime(cost);
+  process.GetLoop().ChargeCpuTime(cost);
+  return {};
+}
+
+uint64_t GetClientId(const ClientOrigin& origin) {
+  uint64_t client_id = 0;
+  std::memcpy(&client_id, origin.session.data(), sizeof(client_id));
+  return client_id;
 }
 
 CredentialKey GetCredentialKey(const ClientOrigin& origin) {
@@ -23,11 +42,11 @@ CredentialKey GetCredentialKey(const ClientOrigin& origin) {
 // Schedules `deliver` for each copy of `message` that arrives.
 template <typename Callback>
 void Transmit(Process& sender, const Message& message, TimePoint* connection_time,
-              const Callback& deliver) {
+              const Callback& deliver, Duration send_delay = {}) {
   if (sender.GetLoop().IsStopped()) return;
   Simulator& simulator = sender.GetSimulator();
   for (const Duration delay : simulator.GetNetwork().Transmit(message, connection_time)) {
-    simulator.Schedule(delay, [deliver, bytes = std::string(message.bytes)]() mutable {
+    simulator.Schedule(send_delay + delay, [deliver, bytes = std::string(message.bytes)]() mutable {
       deliver(std::move(bytes));
     });
   }
@@ -69,7 +88,7 @@ void SimulatedPeerNetwork::Send(const Address& peer, PeerPriority lane, std::str
     lane = PeerPriority::kUrgent;
   }
   if (lane == PeerPriority::kDatagramOnly) lane = PeerPriority::kDatagram;
-  ChargeMessage(process_, &CpuCosts::peer_message, bytes.size());
+  ChargePeerMessage(process_, bytes.size());
   static constexpr std::array kKinds = {MessageKind::kUrgentPeer, MessageKind::kBulkPeer,
                                         MessageKind::kPeerDatagram};
   const auto lane_index = static_cast<size_t>(lane);
@@ -100,7 +119,7 @@ void SimulatedPeerNetwork::Deliver(const Address& peer, PeerPriority lane, std::
   }
   SimulatedPeerNetwork& endpoint = receiver->GetPeerNetwork();
   endpoint.last_arrivals_.try_emplace(sender);
-  ChargeMessage(*receiver, &CpuCosts::peer_message, message.size());
+  ChargePeerMessage(*receiver, message.size());
   receiver->GetLoop().Dispatch([&endpoint, &sender, message = std::move(message)] {
     if (endpoint.handler_ != nullptr) endpoint.handler_->OnPeerMessage(sender, message);
   });
@@ -116,17 +135,18 @@ void SimulatedPeerNetwork::ScheduleDisconnection(const Address& peer) {
 void SimulatedClientPort::Send(const ClientOrigin& origin, std::string_view frame) {
   RIDGEWAY_CHECK(frame.size() <=
                  (origin.connection_id == 0 ? kMaxReplyFrameBytes : kMaxStreamFrameBytes));
-  ChargeMessage(process_, &CpuCosts::client_reply, frame.size());
-  uint64_t client_id = 0;
-  std::memcpy(&client_id, origin.session.data(), sizeof(client_id));
-  ClientEndpoint& client = process_.GetSimulator().GetClientEndpoint(client_id);
+  const Duration send_delay =
+      ChargeClientFrame(process_, origin, &CpuCosts::client_reply, frame.size());
+  ClientEndpoint& client = process_.GetSimulator().GetClientEndpoint(GetClientId(origin));
   const Address& node = process_.GetAddress();
-  Transmit(process_, {MessageKind::kClientReply, node, client.process->GetAddress(), frame},
-           nullptr, [&client, &node](std::string bytes) {
-             client.process->GetLoop().Dispatch([&client, &node, bytes = std::move(bytes)] {
-               if (client.handler != nullptr) client.handler->OnFrame(node, bytes);
-             });
-           });
+  Transmit(
+      process_, {MessageKind::kClientReply, node, client.process->GetAddress(), frame}, nullptr,
+      [&client, &node](std::string bytes) {
+        client.process->GetLoop().Dispatch([&client, &node, bytes = std::move(bytes)] {
+          if (client.handler != nullptr) client.handler->OnFrame(node, bytes);
+        });
+      },
+      send_delay);
 }
 
 void SimulatedClientPort::Receive(GroupId destination, const ClientOrigin& origin,
@@ -169,7 +189,8 @@ bool SimulatedClientPort::ReadConnection() {
 }
 
 void SimulatedClientPort::Deliver(const Frame& frame) {
-  ChargeMessage(process_, &CpuCosts::client_frame, frame.bytes.size());
+  ChargeClientFrame(process_, frame.origin, &CpuCosts::client_frame, frame.bytes.size());
+  process_.GetLoop().CountArrival(GetClientId(frame.origin));
   if (handler_ == nullptr) return;
   handler_->OnClientFrame(frame.destination, frame.origin, frame.bytes, frame.arrival);
 }

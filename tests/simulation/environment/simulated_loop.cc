@@ -1,5 +1,7 @@
 #include "simulation/environment/simulated_loop.h"
 
+#include "simulation/environment/thread_model.h"
+
 namespace ridgeway::simulation {
 namespace {
 
@@ -18,6 +20,38 @@ bool UsesDisk(BackgroundExecutor executor) {
 }
 
 }  // namespace
+
+SimulatedLoop::SimulatedLoop(Scheduler& scheduler, Disk& disk, const Duration& wall_clock_offset)
+    : scheduler_(scheduler), disk_(disk), wall_clock_offset_(wall_clock_offset) {}
+
+SimulatedLoop::~SimulatedLoop() = default;
+
+Duration SimulatedLoop::GetBusyTime() const {
+  return threads_ ? std::max(total_cpu_time_, threads_->io_thread_time()) : total_cpu_time_;
+}
+
+Duration SimulatedLoop::GetBatchingInterval() const {
+  if (threads_) return threads_->GetBatchingInterval();
+  return batching_interval_.value_or(
+      (Now().time_since_epoch() + batching_phase_) / 500ms % 2 == 0 ? 0us : 100us);
+}
+
+void SimulatedLoop::ModelThreads(size_t thread_count) {
+  threads_ = std::make_unique<ThreadModel>(thread_count);
+}
+
+void SimulatedLoop::CountArrival(uint64_t sender) {
+  if (threads_) threads_->CountArrival(sender);
+}
+
+// The running job pays for the I/O thread's time as for its own.
+Duration SimulatedLoop::ChargeDatagramTime(Duration cpu_time) {
+  const auto offload =
+      threads_ ? threads_->OffloadDatagram(Now(), cpu_time) : ThreadModel::Offload();
+  ChargeCpuTime(cpu_time - offload.cpu_time);
+  slice_cpu_time_ += offload.cpu_time;
+  return offload.delay;
+}
 
 int64_t SimulatedLoop::GetWallTimeNs() const {
   return (kWallTimeAtStart + Now().time_since_epoch() + wall_clock_offset_).count();
@@ -80,12 +114,15 @@ bool SimulatedLoop::HasSliceTimeLeft() {
   return slice_cpu_time_ < kSliceLength;
 }
 
-void SimulatedLoop::ScheduleSlice() {
+void SimulatedLoop::ScheduleSlice(bool was_idle) {
   if (std::exchange(is_slice_scheduled_, true)) return;
-  StartTimer(std::max(busy_until_ - Now(), 0ns), [this] { RunSlice(); });
+  const TimePoint start_time =
+      was_idle && threads_ ? std::max(busy_until_, threads_->GetNextPollTime()) : busy_until_;
+  StartTimer(std::max(start_time - Now(), 0ns), [this] { RunSlice(); });
 }
 
 void SimulatedLoop::RunSlice() {
+  if (threads_) threads_->OnSliceStarted(Now());
   RunDeferredTasks();
   if (job_scheduler_.HasReadyJobs() && !is_stopped_) {
     slice_cpu_time_ = 0ns;
@@ -96,7 +133,7 @@ void SimulatedLoop::RunSlice() {
     });
   }
   is_slice_scheduled_ = false;
-  if (job_scheduler_.HasReadyJobs()) ScheduleSlice();
+  if (job_scheduler_.HasReadyJobs()) ScheduleSlice(/*was_idle=*/false);
 }
 
 void SimulatedLoop::StartJob(BackgroundExecutor executor) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -12,14 +13,16 @@
 
 namespace ridgeway::simulation {
 
+class ThreadModel;
+
 // The event loop of one process. Handlers take no virtual time, but the CPU time that handlers and
 // slices are charged delays the next slice. Background work runs in one step, at the end of its
 // latency.
 class SimulatedLoop final : public EventLoop {
  public:
   // The machine owns `disk` and `wall_clock_offset`.
-  SimulatedLoop(Scheduler& scheduler, Disk& disk, const Duration& wall_clock_offset)
-      : scheduler_(scheduler), disk_(disk), wall_clock_offset_(wall_clock_offset) {}
+  SimulatedLoop(Scheduler& scheduler, Disk& disk, const Duration& wall_clock_offset);
+  ~SimulatedLoop() override;
 
   TimePoint Now() const override { return scheduler_.Now(); }
   int64_t GetWallTimeNs() const override;
@@ -30,16 +33,17 @@ class SimulatedLoop final : public EventLoop {
   void Yield(Task task) override;
   JobScheduler& GetScheduler() override { return job_scheduler_; }
   bool HasSliceTimeLeft() override;
-  Duration GetBusyTime() const override { return total_cpu_time(); }
+  Duration GetBusyTime() const override;
   void RunInBackground(BackgroundExecutor executor, Task work, Task done) override;
 
-  // Unless it was set, it alternates every 500 ms, in a random phase for each loop. So each run
-  // covers both modes, the changes between them, and nodes in different modes.
-  Duration GetBatchingInterval() const override {
-    return batching_interval_.value_or(
-        (Now().time_since_epoch() + batching_phase_) / 500ms % 2 == 0 ? 0us : 100us);
-  }
+  // Unless it was set or the threads are modelled, it alternates every 500 ms, in a random phase
+  // for each loop. So each run covers both modes, the changes between them, and mixed modes.
+  Duration GetBatchingInterval() const override;
   void SetBatchingInterval(Duration interval) { batching_interval_ = interval; }
+
+  // From now on, the loop batches and uses an I/O thread as a node with `thread_count` does.
+  void ModelThreads(size_t thread_count);
+  void CountArrival(uint64_t sender);
 
   // Runs `task` now, or after the pause, or never if the loop has stopped.
   template <typename Callback>
@@ -56,7 +60,9 @@ class SimulatedLoop final : public EventLoop {
     total_cpu_time_ += cpu_time;
     busy_until_ = std::max(busy_until_, Now()) + cpu_time;
   }
-  Duration total_cpu_time() const { return total_cpu_time_; }
+  // For a client's datagram. Returns the delay until the I/O thread has done its part, if any.
+  Duration ChargeDatagramTime(Duration cpu_time);
+  Duration total_cpu_time() const { return total_cpu_time_; }  // Without the I/O thread's.
 
   void SetEventListener(Task listener) { events_.listener = std::move(listener); }
 
@@ -80,7 +86,7 @@ class SimulatedLoop final : public EventLoop {
     return jobs_.at(static_cast<size_t>(executor));
   }
   void RunDeferredTasks();
-  void ScheduleSlice();
+  void ScheduleSlice(bool was_idle);
   void RunSlice();
   void StartJob(BackgroundExecutor executor);
   void FinishJob(BackgroundExecutor executor);
@@ -93,13 +99,14 @@ class SimulatedLoop final : public EventLoop {
   std::deque<Task> deferred_tasks_;
   bool is_deferral_scheduled_ = false;
   std::array<std::deque<BackgroundJob>, kOrderingExecutorCount> jobs_;
-  JobScheduler job_scheduler_{[this] { ScheduleSlice(); }};
+  JobScheduler job_scheduler_{[this] { ScheduleSlice(/*was_idle=*/true); }};
   bool is_slice_scheduled_ = false;
   Duration slice_cpu_time_{};
   Duration total_cpu_time_{};
   TimePoint busy_until_;
   const Duration batching_phase_ = scheduler_.GetRandom().GenerateDuration(0s, 1s);
   std::optional<Duration> batching_interval_;
+  std::unique_ptr<ThreadModel> threads_;
 };
 
 }  // namespace ridgeway::simulation

@@ -1,0 +1,39 @@
+#include <gtest/gtest.h>
+
+#include "simulation/bursts/burst_run.h"
+
+// All nodes get more than they can serve, with their production pacer and I/O thread.
+namespace ridgeway::simulation {
+namespace {
+
+// The parameter is the number of threads of a node.
+class GeneralOverloadTest : public testing::TestWithParam<size_t> {
+ protected:
+  // The mixed load that saturates a node while each call has a frame of its own, as a multiple of
+  // BurstOptions::node_capacity.
+  static double GetSaturatingLoad() { return GetParam() == 1 ? 0.8 : 1.7; }
+};
+
+TEST_P(GeneralOverloadTest, HalfAsMuchAgainAsTheCapacityIsServedWithoutAFailure) {
+  const double load = GetSaturatingLoad();
+  const BurstOptions options{.node_count = 3,
+                             .thread_count = GetParam(),
+                             .client_count = 3000,
+                             .node_capacity = 20'000,
+                             .round_trip_ms = 0.2,
+                             .background_load = 0.5 * load,
+                             .surge_load = load,
+                             .burst_s = 2,
+                             .recovery_s = 0};
+  const BurstResult result = RunBurst(options);
+  const LatencySummary lookups = result.Summarize(BurstClass::kLookup);
+  ASSERT_GT(lookups.p50 / 1ms, 10);
+  EXPECT_GT(result.GetGoodput(1s, 2s), 0.9 * load * options.node_capacity * options.node_count);
+  EXPECT_EQ(lookups.failed_count + result.Summarize(BurstClass::kWrite).failed_count, 0U);
+  EXPECT_LT(result.GetDrainTime(2s) / 1ms, 1000);
+}
+
+INSTANTIATE_TEST_SUITE_P(ThreadCounts, GeneralOverloadTest, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace ridgeway::simulation
