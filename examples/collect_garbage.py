@@ -19,6 +19,7 @@ import ridgeway
 
 BATCH_SIZE = 50_000
 POLL_INTERVAL_S = 1.0
+STAGING_INTERVAL_S = 600
 
 
 def collect_batch(client: ridgeway.Client, storage_directory: Path) -> int:
@@ -37,6 +38,13 @@ def sweep_shared_locations(config_path: str | None) -> None:
     """Queues the locations that the last of their shared files has released."""
     subprocess.run(["ridgeway", *(["--config", config_path] if config_path else []), "garbage",
                     "sweep"], check=True, stdout=subprocess.DEVNULL)
+def collect_staged_objects(client: ridgeway.Client, storage_directory: Path, age_s: float) -> None:
+    """Frees the objects of the mounts and fsspec writers that were killed. Needs fsspec."""
+    from ridgeway.object_store import FsspecObjectStore
+    from ridgeway.staging import free_abandoned_objects
+
+    if servers := [int(path.parent.name) for path in storage_directory.glob("[0-9]*/.staging")]:
+        free_abandoned_objects(client, FsspecObjectStore(storage_directory, servers), age_s)
 
 
 def main() -> None:
@@ -46,14 +54,22 @@ def main() -> None:
     parser.add_argument("--exit-when-empty", action="store_true")
     parser.add_argument("--sweep-interval", type=float, default=3600, metavar="SECONDS",
                         help="one collector of a cluster is enough to sweep; 0 for never")
+    parser.add_argument("--abandon-after", type=float, metavar="SECONDS",
+                        help="also free the unpublished objects that are idle for this long")
     arguments = parser.parse_args()
     if not arguments.storage_directory.is_dir():
         parser.error(f"{arguments.storage_directory} is not a directory")
 
     client = ridgeway.Client(arguments.config)
     freed_count = 0
-    next_sweep_time = time.monotonic()
+    next_sweep_time = next_staging_time = time.monotonic()
     while True:
+        if arguments.abandon_after is not None and time.monotonic() >= next_staging_time:
+            try:
+                collect_staged_objects(client, arguments.storage_directory, arguments.abandon_after)
+            except OSError as error:
+                logging.warning("staged objects wait for the next pass: %s", error)
+            next_staging_time = time.monotonic() + STAGING_INTERVAL_S
         if arguments.sweep_interval > 0 and time.monotonic() >= next_sweep_time:
             try:
                 sweep_shared_locations(arguments.config)

@@ -44,15 +44,7 @@ A binary counter copies each byte about five times in 1,000 appends. This rule c
 
 ## The object of a killed writer
 
-| Option | Result |
-| --- | --- |
-| A staging entry in the namespace, renamed over the file | The rename changes the id, cannot be conditional on the destination, and cannot append. It needs a grant, quota and a cross-shard transaction |
-| A staging entry that a new kind of update consumes | Sound, but a new transaction, and two more writes for each file |
-| The new location as a surplus item in the file's own list | No new entry, but a program that reads locations as copies would get wrong bytes, and fsspec has no entry before the close |
-| `O_TMPFILE` | The kernel frees it, but NFS lacks it |
-| **A staging entry in the store: `.staging/ID`, renamed at the publication** | Chosen. Its removal makes the publication fail, it costs the service nothing, and `find -delete` cleans up |
-
-It leaves a leak if the writer dies between that rename and the update, which takes about a millisecond, and it does not cover fsspec's remote stores.
+See [staging entries](staging-entries.md). The first design rejected `O_TMPFILE` because NFS lacks it, and only renamed `.staging/ID` at the publication.
 
 ## Memory
 

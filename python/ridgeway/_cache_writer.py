@@ -50,7 +50,8 @@ class CacheWriter(FileWriter):
         self._predecessor: CacheWriter | None = None
         with self._discard_on_error():
             cache._mkcache()  # With the cache's permissions.
-            self._output = self._object = StagedObject(store, self.name, mode.replace("r", "w"))
+            self._output = self._object = StagedObject(store, file_system.client, self.name,
+                                                       mode.replace("r", "w"))
 
     def __reduce_ex__(self, protocol: object) -> NoReturn:
         raise TypeError(f"cannot pickle the open writer of {self.path!r}; pickle the result of "

@@ -47,8 +47,11 @@ def create_error(code: str, message: str, filename: str | bytes | None) -> OSErr
     error_type, error_number = _ERRORS.get(code, (OSError, errno.EIO))
     error = (error_type(error_number, message) if filename is None
              else error_type(error_number, message, filename))
-    if code in _ERRORS and code != "outcome_unknown":
-        setattr(error, "_is_refusal", True)
+    return mark_refusal(error) if code in _ERRORS and code != "outcome_unknown" else error
+
+
+def mark_refusal(error: OSError) -> OSError:
+    setattr(error, "_is_refusal", True)
     return error
 
 

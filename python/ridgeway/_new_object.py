@@ -14,9 +14,11 @@ from typing import Any
 
 from fsspec.spec import AbstractBufferedFile
 
-from ridgeway import Location
+from ridgeway import Client, Location
 from ridgeway._native import get_fork_count
-from ridgeway.object_store import ObjectStore, ObjectWriter, _check_io_thread
+from ridgeway.object_store import (FsspecObjectStore, ObjectStore, ObjectWriter, _check_io_thread,
+                                   _SyncingWriter)
+from ridgeway.staging import StagingEntry
 
 _open_object_writers: dict[int, ObjectWriter] = {}
 
@@ -35,8 +37,10 @@ atexit.register(_leak_object_writers, AbstractBufferedFile)
 class NewObject(io.RawIOBase):
     """An object that is created by its first byte. A compressor may close it, to no effect."""
 
-    def __init__(self, store: ObjectStore) -> None:
+    def __init__(self, store: ObjectStore, client: Client) -> None:
         self.locations: list[Location] = []
+        self._client = client
+        self._staging_entry: StagingEntry | None = None
         self._store = store
         self._writer: ObjectWriter | None = None
         self._size = 0
@@ -62,6 +66,8 @@ class NewObject(io.RawIOBase):
                 self.locations.append(location)
                 self._is_remote = isinstance(self._writer, AbstractBufferedFile)
                 _open_object_writers[id(self)] = self._writer
+                if not isinstance(self._writer, _SyncingWriter):
+                    self._create_staging_entry()
             _check_io_thread(getattr(self._writer, "fs", None))
             self._writer.write(data)
             self._size += len(data)
@@ -74,9 +80,22 @@ class NewObject(io.RawIOBase):
         if writer is not None:
             _check_io_thread(getattr(writer, "fs", None))
             try:
-                writer.close()
+                with contextlib.closing(writer):
+                    if isinstance(writer, _SyncingWriter):
+                        writer.flush()
+                        self._create_staging_entry()
             finally:
                 _open_object_writers.pop(id(self), None)
+
+    def guard_publication(self) -> contextlib.AbstractContextManager[None]:
+        """Surrounds the call that gives the completed object to a file."""
+        entry = self._staging_entry
+        return entry.guard_publication() if entry else contextlib.nullcontext()
+
+    def _create_staging_entry(self) -> None:
+        """Call it before the bytes reach their location."""
+        if isinstance(self._store, FsspecObjectStore):
+            self._staging_entry = StagingEntry(self._store, self._client, self.locations[0])
 
     def delete_object(self) -> None:
         if self._is_remote and sys.is_finalizing():  # fsspec's I/O thread no longer runs.
@@ -88,13 +107,15 @@ class NewObject(io.RawIOBase):
         with contextlib.suppress(Exception):
             while self.locations:
                 self._store.delete_object(self.locations.pop())
+                if self._staging_entry is not None:
+                    self._staging_entry.remove()
 
 
 class StagedObject(NewObject):
     """Keeps its bytes at `staging_path`, in a new directory, and uploads them on completion."""
 
-    def __init__(self, store: ObjectStore, staging_path: str, mode: str) -> None:
-        super().__init__(store)
+    def __init__(self, store: ObjectStore, client: Client, staging_path: str, mode: str) -> None:
+        super().__init__(store, client)
         self._staging_path = staging_path
         os.makedirs(os.path.dirname(staging_path), mode=0o700)
         self.file: Any = open(staging_path, mode)

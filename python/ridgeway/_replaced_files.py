@@ -23,7 +23,7 @@ def preserve_file(client: Client, store: ObjectStore, path: str, contents: Conte
 
     The copy has its own object, because the replacement passes the old ones to the garbage queue.
     """
-    copy = NewObject(store)
+    copy = NewObject(store, client)
     try:
         copy.writelines(read_blocks(contents.read_range, 0, contents.entry.size))
         copy.complete_object()
@@ -47,7 +47,9 @@ def _create_trashed_file(client: Client, path: str, entry: Entry, copy: NewObjec
     directory = posixpath.join(parent, f".replaced-{secrets.token_hex(8)}")
     client.mkdir(directory)
     try:
-        client.create(posixpath.join(directory, name), entry.size, copy.locations, entry.mtime_ns)
+        with copy.guard_publication():
+            client.create(posixpath.join(directory, name), entry.size, copy.locations,
+                          entry.mtime_ns)
     except OSError:
         with contextlib.suppress(OSError):
             client.remove_tree(directory, permanent=True)

@@ -107,7 +107,7 @@ class FileWriter(io.BufferedIOBase):
         self.autocommit = autocommit
         self.committed_version: int | None = None
         self.has_last_write_failed = False  # Or it was the end of a wrapper's failed block.
-        self._object = NewObject(store)
+        self._object = NewObject(store, file_system.client)
         self._output: Any = self._object  # Or a compressor that writes to it.
         self.written_bytes = 0
         self._appended_version: int | None = None
@@ -429,8 +429,9 @@ class FileWriter(io.BufferedIOBase):
         all_locations = self._kept.locations + locations
         layout = "concatenation" if len(all_locations) > 1 else None
         try:
-            return self.fs.client.update(self.path, self._kept.size + self._object.tell(),
-                                         all_locations, if_version=version, layout=layout)
+            with self._object.guard_publication():
+                return self.fs.client.update(self.path, self._kept.size + self._object.tell(),
+                                             all_locations, if_version=version, layout=layout)
         except VersionMismatchError as error:
             if not (layout and is_refusal(error)
                     and self.fs.client.lookup(self.path).version == version):
@@ -443,7 +444,7 @@ class FileWriter(io.BufferedIOBase):
         if not self._kept.locations:
             return
         assert self._read_kept_range is not None
-        whole = NewObject(self.fs.object_store)
+        whole = NewObject(self.fs.object_store, self.fs.client)
         try:
             whole.writelines(read_blocks(self._read_kept_range, 0, self._kept.size))
             whole.writelines(self._read_own_blocks(locations, 0))
@@ -464,18 +465,19 @@ class FileWriter(io.BufferedIOBase):
         inherited = {name: getattr(former, name, None) for name in ("mode", "uid", "gid")}
         create = functools.partial(client.create, path, self._object.tell(), locations,
                                    replace=replace, **inherited)
-        try:
-            return create()
-        except FileNotFoundError as error:
-            if not is_refusal(error):
-                raise
-            client.mkdir(posixpath.dirname(path), parents=True, exist_ok=True)
-            return create()
+        with self._object.guard_publication():
+            try:
+                return create()
+            except FileNotFoundError as error:
+                if not is_refusal(error):
+                    raise
+                client.mkdir(posixpath.dirname(path), parents=True, exist_ok=True)
+                return create()
 
     def _store_unclosed_entry(self, locations: list[Location], version: int | None) -> Entry:
         """Replaces only contents that this process knows, and that it has preserved."""
         path = self.order.file.path or self.path
-        merged = NewObject(self.fs.object_store)
+        merged = NewObject(self.fs.object_store, self.fs.client)
         is_entry_sent = False
         try:
             self._copy_kept_prefix(locations)
@@ -494,8 +496,9 @@ class FileWriter(io.BufferedIOBase):
                 self._former_file_description = preserve_file(self.fs.client, self.fs.object_store,
                                                               path, contents)
             is_entry_sent = True
-            entry = self.fs.client.update(path, size, merged.locations or locations,
-                                          if_version=contents.entry.version)
+            with (merged if merged.locations else self._object).guard_publication():
+                entry = self.fs.client.update(path, size, merged.locations or locations,
+                                              if_version=contents.entry.version)
         except OSError as error:
             if is_entry_sent and not is_refusal(error):
                 raise

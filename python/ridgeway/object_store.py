@@ -57,7 +57,7 @@ class ObjectStore(Protocol):
 
 
 class _SyncingWriter:
-    """Writes a local file at `staging_path`, and moves it to `path` durably."""
+    """Writes a local file without a name, or else at `staging_path`, and moves it to `path`."""
 
     # The ancestors of any other directory may be unsynced, if another writer has just created it.
     _durable_directories: set[Path] = set()
@@ -68,21 +68,31 @@ class _SyncingWriter:
         self._directory = Path(path).parent.resolve()
         os.makedirs(os.path.dirname(staging_path), exist_ok=True)
         # A forked child would write buffered bytes again. An exiting interpreter has no `open`.
-        self._file = io.FileIO(staging_path, "xb")
+        descriptor = _open_unnamed_file(os.path.dirname(staging_path))
+        self._has_name = descriptor is None
+        self._file = io.FileIO(staging_path if descriptor is None else descriptor, "xb")
 
     def write(self, data: bytes) -> None:
         remainder = memoryview(data)
         while remainder:
             remainder = remainder[self._file.write(remainder):]
 
+    def flush(self) -> None:
+        """Does the slow part of `close` while the object is still staged."""
+        os.fdatasync(self._file.fileno())
+
     def close(self) -> None:
         try:
             with self._file:
+                if not self._directory.is_dir():
+                    self._durable_directories.discard(self._directory)
+                    os.makedirs(self._directory, exist_ok=True)
+                if self._has_name:
+                    os.rename(self._staging_path, self._path)
+                else:  # Only with a directory's descriptor does os.link follow the source.
+                    descriptor = self._file.fileno()
+                    os.link(f"/proc/self/fd/{descriptor}", self._path, src_dir_fd=descriptor)
                 os.fsync(self._file.fileno())
-            if not self._directory.is_dir():
-                self._durable_directories.discard(self._directory)
-                os.makedirs(self._directory, exist_ok=True)
-            os.rename(self._staging_path, self._path)
         except BaseException:
             with contextlib.suppress(OSError):
                 os.remove(self._staging_path)
@@ -94,6 +104,17 @@ class _SyncingWriter:
                         and os.access(ancestor, os.R_OK, effective_ids=True)):
                     _sync_directory(ancestor)
             self._durable_directories.add(self._directory)
+
+
+def _open_unnamed_file(directory: str) -> int | None:
+    """The kernel frees such a file when its process dies. NFS, for one, does not support it."""
+    try:
+        if os.path.exists("/proc/self/fd"):
+            return os.open(directory, os.O_TMPFILE | os.O_WRONLY, 0o666)
+    except OSError as error:
+        if error.errno != errno.EOPNOTSUPP:
+            raise
+    return None
 
 
 def _sync_directory(directory: Path) -> None:
@@ -167,11 +188,10 @@ class FsspecObjectStore:
         server, object_id = location
         return self._path_format.format(server=server, object=object_id, group=object_id % 4096)
 
-    def _get_staging_path(self, location: Location) -> str:
+    def _get_staging_directory(self, server: int) -> str:
         """It is in the deepest directory that does not depend on the object's id."""
         prefix = re.split(r"\{(?:object|group)", self._path_format)[0]
-        directory = posixpath.dirname(prefix).format(server=location.server)
-        return posixpath.join(directory, ".staging", str(location.object))
+        return posixpath.join(posixpath.dirname(prefix).format(server=server), ".staging")
 
     def read_range(self, location: Location, start: int, end: int) -> bytes:
         path = self._get_path(location)
@@ -191,9 +211,9 @@ class FsspecObjectStore:
             if not self._file_system.exists(path):
                 break
         if local_path := _find_local_path(self._file_system, path):
-            staging_path = _find_local_path(self._file_system, self._get_staging_path(location))
-            assert staging_path is not None
-            return location, _SyncingWriter(local_path, staging_path)
+            directory = _find_local_path(self._file_system,
+                                         self._get_staging_directory(location.server))
+            return location, _SyncingWriter(local_path, f"{directory}/{location.object}")
         self._file_system.makedirs(posixpath.dirname(path), exist_ok=True)
         return location, self._file_system.open(path, "wb", autocommit=True)
 

@@ -165,7 +165,7 @@ class FileSystem {
 
   // publication.cc. Both require the node's lock.
   Async<Status> Publish(NodePointer node);
-  Async<Status> PublishDraft(NodePointer node, std::optional<Location>& unpublished);
+  Async<Status> PublishDraft(NodePointer node, std::optional<PendingObject>& unpublished);
 
   EventLoop& loop_;
   Host& host_;

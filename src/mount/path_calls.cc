@@ -60,6 +60,10 @@ std::string PathCalls::GetPath(const Target& target) const {
   return path;
 }
 
+uint64_t PathCalls::GetClusterId() const {
+  return client_.core().dispatcher().transport().GetConfirmedLabel().cluster_id;
+}
+
 template <typename T, typename Start>
 Async<T> PathCalls::Call(Target target, Start start) {
   while (IsBelowMovingDirectory(target.node.get())) co_await WaitForChange();

@@ -29,6 +29,7 @@ class PathCalls {
       : loop_(loop), client_(client), root_path_(std::move(root_path)) {}
 
   std::string GetPath(const Target& target) const;
+  uint64_t GetClusterId() const;
 
   Async<Result<Entry>> Lookup(Target target);
   Async<Result<Entry>> Create(Target target, CreateOptions options);

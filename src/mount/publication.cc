@@ -33,7 +33,7 @@ UpdateOptions BuildUpdate(const OpenFile& file, const Entry& base, uint64_t size
 Async<Status> FileSystem::Publish(NodePointer node) {
   OpenFile& file = *node->file;
   if (!file.error.ok() || !file.is_dirty || node->is_unlinked) co_return file.error;
-  std::optional<Location> unpublished;
+  std::optional<PendingObject> unpublished;
   const Status status = co_await PublishDraft(node, unpublished);
   nodes_.RecordChange(*node);
   if (status.ok()) co_return status;
@@ -47,19 +47,26 @@ Async<Status> FileSystem::Publish(NodePointer node) {
 }
 
 // Leaves in `unpublished` an object that certainly belongs to no file.
-Async<Status> FileSystem::PublishDraft(NodePointer node, std::optional<Location>& unpublished) {
+Async<Status> FileSystem::PublishDraft(NodePointer node,
+                                       std::optional<PendingObject>& unpublished) {
   OpenFile& file = *node->file;
   Entry base = node->entry;
   const uint64_t append_offset = base.size;
+  const uint64_t cluster_id = calls_.GetClusterId();
   bool is_rebased = false;
   uint64_t size = file.draft.size();
   Result<Draft::Committed> committed =
-      co_await RunOnWorker([&] { return Draft(file.draft).Commit(); });
+      co_await RunOnWorker([&] { return Draft(file.draft).Commit(cluster_id); });
   for (int attempt = 0; committed.ok(); ++attempt) {
     UpdateOptions update = BuildUpdate(file, base, size, committed->locations);
     unpublished.reset();
     Result<Entry> entry = co_await calls_.Update(Target(node), std::move(update));
     if (entry.ok()) {
+      if (committed->new_object) {
+        const Status status =
+            co_await RunOnWorker([&] { return store_->ConfirmObject(*committed->new_object); });
+        if (!status.ok()) co_return Status(ErrorCode::kOutcomeUnknown, status.message());
+      }
       if (is_rebased) {
         file.foreign_bytes += base.size - append_offset;
         MarkDiverged(*node);
@@ -69,7 +76,7 @@ Async<Status> FileSystem::PublishDraft(NodePointer node, std::optional<Location>
       ReplaceDraft(file, CreateDraft(node->entry));
       co_return Status();
     }
-    if (IsRefusal(entry.status())) unpublished = committed->new_location;
+    if (IsRefusal(entry.status())) unpublished = committed->new_object;
     if (entry.code() == ErrorCode::kVersionMismatch) {
       entry = co_await ReadConflictingEntry(node, attempt);
     }
@@ -90,7 +97,7 @@ Async<Status> FileSystem::PublishDraft(NodePointer node, std::optional<Location>
       Draft draft = CreateDraft(base);
       RIDGEWAY_RETURN_IF_ERROR(draft.AppendTail(file.draft, append_offset));
       if (unpublished) RIDGEWAY_RETURN_IF_ERROR(store_->DeleteObject(*unpublished));
-      return draft.Commit();
+      return draft.Commit(cluster_id);
     });
   }
   co_return committed.status();

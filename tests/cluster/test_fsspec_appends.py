@@ -1,4 +1,4 @@
-"""An append costs its own bytes, and the object of a killed writer can be freed."""
+"""An append costs its own bytes."""
 
 import random
 from unittest import mock
@@ -7,7 +7,6 @@ import pytest
 
 import ridgeway
 from ridgeway._appends import count_kept_parts
-from test_fsspec_writer_owners import run_program
 from test_fsspec_writers import count_objects, file_system, path
 
 __all__ = ["file_system", "path"]  # Fixtures.
@@ -82,25 +81,3 @@ def test_overwrite_keeps_the_mode_and_the_owner(file_system, path):
     file_system.pipe(path, b"new")
     entry = file_system.client.lookup(path)
     assert (entry.mode, entry.uid, entry.gid) == (0o600, 7, 8)
-
-
-def test_killed_writer_leaves_its_object_in_the_staging_directory(file_system, path, tmp_path):
-    run_program(file_system, path, """
-import os
-file = file_system.open(path, "wb")
-file.write(b"new")
-os._exit(0)
-""")
-    staged_path, = (tmp_path / "objects/0/.staging").iterdir()
-    staged_path.unlink()
-    assert (file_system.cat(path), count_objects(tmp_path)) == (b"old", 1)
-
-
-def test_removal_of_a_staged_object_fails_its_publication(file_system, path, tmp_path):
-    file = file_system.open(path, "wb")
-    file.write(b"new")
-    staged_path, = (tmp_path / "objects/0/.staging").iterdir()
-    staged_path.unlink()
-    with pytest.raises(FileNotFoundError):
-        file.close()
-    assert file_system.cat(path) == b"old"

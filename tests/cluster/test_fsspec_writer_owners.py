@@ -278,6 +278,10 @@ class RemoteFile(fsspec.spec.AbstractBufferedFile):
 class RemoteFileSystem(fsspec.asyn.AsyncFileSystem):
     async def _exists(self, path):
         return False
+    async def _info(self, path):
+        return {"name": path}
+    async def _rm_file(self, path):
+        pass
     def _open(self, path, mode, **options):
         return RemoteFile(self, path, mode)
 fsspec.register_implementation("remote", RemoteFileSystem)

@@ -124,7 +124,7 @@ def test_interrupted_close_keeps_its_object(cluster, file_system, path, tmp_path
     with mock.patch.object(file_system.client, "create", create_with_interrupt):
         with pytest.raises(OSError):
             file_system.pipe(path, b"new")
-    assert count_objects(tmp_path) == 2
+    assert count_objects(tmp_path) == 3  # With the staging entry.
     assert file_system.cat(path) in (b"old", b"new")
 
 

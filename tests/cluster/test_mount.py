@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import re
+import resource
 import shutil
 import signal
 import stat
@@ -20,8 +21,10 @@ import ridgeway.fsspec
 from documentation import Page
 from local_cluster import BUILD_DIRECTORY, REPOSITORY_ROOT, get_program_path, wait_until
 from mounts import (client, create_mount, delete_objects, expect_errno, is_mounted, list_objects,
-                    mount, other_mount, require_fuse, store_objects)
+                    mount, other_mount, require_fuse, store_objects, unmount)
 from node_pause import pause_nodes
+from ridgeway.object_store import FsspecObjectStore
+from ridgeway.staging import free_abandoned_objects
 
 __all__ = ["client", "create_mount", "mount", "other_mount"]  # Fixtures.
 
@@ -134,6 +137,20 @@ def test_close_reports_a_full_quota(mount, client, directory):
     assert (mount / "file").read_bytes() == b"old"
 
 
+def test_write_reports_a_full_store_and_keeps_the_earlier_bytes(mount, other_mount):
+    (mount / "file").write_bytes(b"old")
+    resource.prlimit(mount.get_pid(), resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+    with open(mount / "file", "ab", 0) as file:
+        file.write(b"new")
+        with expect_errno(errno.ENOSPC):
+            for _ in range(2):  # The first write may be short.
+                file.write(bytes(1 << 20))
+        with expect_errno(errno.ENOSPC):
+            file.truncate(1 << 30)
+        size = os.fstat(file.fileno()).st_size
+    assert (other_mount / "file").read_bytes() == b"oldnew".ljust(size, b"\0")
+
+
 def test_open_reports_a_missing_grant(cluster, mount, create_mount, directory, tmp_path):
     (mount / "file").write_bytes(b"old")
     reader = create_mount(config_path=cluster.issue_config(tmp_path, "reader", "--read", directory))
@@ -153,18 +170,35 @@ def test_sealed_tree_refuses_changes_at_once(mount, client, directory):
     assert (mount / "sealed/file").read_bytes() == b"old"
 
 
-def test_write_without_a_reply_keeps_its_object(cluster, create_mount, other_mount, tmp_path):
+def test_write_without_a_reply_keeps_its_object(cluster, create_mount, other_mount, client,
+                                                tmp_path):
     file = open(create_mount("--timeout", 8) / "file", "wb")
     file.write(b"new")
     with pause_nodes(cluster), expect_errno(errno.ETIMEDOUT):
         file.close()
-    assert [path.read_bytes() for path in list_objects(tmp_path)] == [b"new"]
+    free_abandoned_objects(client, FsspecObjectStore(tmp_path / "objects"), 0)
+    assert {path.suffix: path.read_bytes() for path in list_objects(tmp_path)} == {
+        "": b"new", ".abandoned": b""}
     assert (other_mount / "file").read_bytes() in (b"", b"new")
 
 
-@pytest.mark.parametrize("signal_number, staged_count", [(signal.SIGKILL, 1), (signal.SIGTERM, 0)])
-def test_killed_mount_leaves_the_former_contents(mount, other_mount, tmp_path, signal_number,
-                                                 staged_count):
+@pytest.fixture
+def bound_store(tmp_path):
+    """Another path of the object store. Like NFS, it lacks O_TMPFILE."""
+    require_fuse()
+    paths = [tmp_path / "objects", tmp_path / "bound-objects"]
+    for path in paths:
+        path.mkdir(exist_ok=True)
+    subprocess.run(["bindfs", "--no-allow-other", *paths], timeout=60, check=True)
+    yield paths[1]
+    unmount(paths[1])
+
+
+@pytest.mark.parametrize("has_unnamed_files", [False, True])
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_killed_mount_leaves_the_former_contents(create_mount, other_mount, client, tmp_path,
+                                                 bound_store, signal_number, has_unnamed_files):
+    mount = create_mount() if has_unnamed_files else create_mount(store=bound_store)
     (mount / "file").write_bytes(b"old")
     file = open(mount / "file", "wb", 0)
     file.write(b"new")
@@ -174,19 +208,23 @@ def test_killed_mount_leaves_the_former_contents(mount, other_mount, tmp_path, s
     with expect_errno(errno.ENOTCONN):
         file.close()
     assert (other_mount / "file").read_bytes() == b"old"
-    assert len(list((tmp_path / "objects/0/.staging").iterdir())) == staged_count
-    assert len(list_objects(tmp_path)) == 1 + staged_count
+    if signal_number == signal.SIGKILL:
+        freed_count = free_abandoned_objects(client, FsspecObjectStore(tmp_path / "objects"), 0)
+        assert freed_count == 1 or has_unnamed_files
+    assert [path.read_bytes() for path in list_objects(tmp_path)] == [b"old"]
 
 
-def test_removal_of_a_staged_object_fails_its_publication(mount, tmp_path):
+def test_removal_of_a_staged_object_fails_its_publication(create_mount, client, tmp_path,
+                                                          bound_store):
+    mount = create_mount(store=bound_store)
     (mount / "file").write_bytes(b"old")
     file = open(mount / "file", "wb", 0)
     file.write(b"new")
-    staged_path, = (tmp_path / "objects/0/.staging").iterdir()
-    staged_path.unlink()
+    assert free_abandoned_objects(client, FsspecObjectStore(tmp_path / "objects"), 0) == 1
     with expect_errno(errno.EIO):
         file.close()
     assert (mount / "file").read_bytes() == b"old"
+    assert [path.read_bytes() for path in list_objects(tmp_path)] == [b"old"]
 
 
 def test_appends_cost_their_own_bytes(mount, client, directory, tmp_path):
@@ -441,8 +479,7 @@ def run_in_namespaces(cluster, working_directory, script):
 
 @pytest.mark.parametrize("page_path", ["README.md", "docs/mount.md"])
 def test_manual_mounts_and_umount_ends_the_process(cluster, tmp_path, page_path):
-    blocks = [code for code in Page(page_path).get_code("sh")
-              if "ridgeway mount" in code or ".staging" in code]
+    blocks = [code for code in Page(page_path).get_code("sh") if "ridgeway mount" in code]
     assert "hello.txt" in run_in_namespaces(cluster, tmp_path, "(exit $?)\n".join(blocks))
     assert [path.read_text() for path in list_objects(tmp_path)] == ["hello\n"]
 

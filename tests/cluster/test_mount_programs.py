@@ -111,3 +111,15 @@ def test_torch(mount, other_mount):
 
     loader = torch.utils.data.DataLoader(Dataset(), batch_size=8, num_workers=2, timeout=120)
     assert [batch.tolist() for batch in loader] == [[index * 100_000 for index in range(8)]]
+
+
+def test_tensorboard(mount, other_mount):
+    """Another host reads the events of a running writer."""
+    accumulators = pytest.importorskip("tensorboard.backend.event_processing.event_accumulator")
+    with pytest.importorskip("torch.utils.tensorboard").SummaryWriter(mount / "run") as writer:
+        reader = accumulators.EventAccumulator(str(other_mount / "run"))
+        for step in range(20):
+            writer.add_scalar("loss", step, step)
+            writer.flush()
+            reader.Reload()
+            assert [event.value for event in reader.Scalars("loss")] == list(range(step + 1))

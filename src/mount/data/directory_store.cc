@@ -26,6 +26,7 @@ Status ToStoreError(const Status& status) {
 }
 
 Status MakeStoreError(std::string_view action, std::string_view path) {
+  if (errno == EFBIG) return Status(ErrorCode::kNoSpace, MakeSystemError(action, path).message());
   return ToStoreError(MakeSystemError(action, path));
 }
 
@@ -89,9 +90,21 @@ class DirectoryStore final : public ObjectStore {
 
   Result<std::shared_ptr<StagedObject>> CreateObject() override;
 
-  Status DeleteObject(const Location& location) override {
-    const std::string path = GetPath(location);
-    return unlink(path.c_str()) == 0 || errno == ENOENT ? Status() : MakeStoreError("delete", path);
+  Status ConfirmObject(const PendingObject& object) override {
+    const std::string path = GetEntryPath(object);
+    // After any other error the entry stays, until a collector finds that a file has its object.
+    if (unlink(path.c_str()) == 0 || errno != ENOENT) return {};
+    return Status(ErrorCode::kIoError,
+                  fmt::format("the staging entry {} was removed during the publication, so the "
+                              "file may lose its data; write it again",
+                              QuoteText(path)));
+  }
+
+  Status DeleteObject(const PendingObject& object) override {
+    for (const std::string& path : {GetPath(object.location), GetEntryPath(object)}) {
+      if (unlink(path.c_str()) != 0 && errno != ENOENT) return MakeStoreError("delete", path);
+    }
+    return {};
   }
 
   Result<struct statvfs> GetSpace() override {
@@ -104,12 +117,18 @@ class DirectoryStore final : public ObjectStore {
     return space;
   }
 
-  // Moves the synced file `staging_path` to `location`, durably.
-  Status MoveObject(const std::string& staging_path, const Location& location);
+  // Creates the staging entry, and moves `file` to its location, durably. Unless `has_name`, it has
+  // no link at `staging_path`.
+  Status MoveObject(int file, const std::string& staging_path, bool has_name,
+                    const PendingObject& object);
 
  private:
   std::string GetPath(const Location& location) const {
     return FormatPath(path_template_, location);
+  }
+  std::string GetEntryPath(const PendingObject& object) const {
+    return fmt::format("{}/.staging/{}-{}-{}.pending", base_directory_, object.cluster_id,
+                       object.location.server, object.location.object);
   }
   Status CreateDirectory(const std::string& directory);
   Status SyncAncestors(const std::string& directory);
@@ -117,6 +136,7 @@ class DirectoryStore final : public ObjectStore {
   const std::string path_template_;
   const std::string base_directory_;
   const uint32_t server_;
+  const bool can_link_descriptors_ = access("/proc/self/fd", F_OK) == 0;
   std::mutex mutex_;
   // The ancestors of any other directory may be unsynced, if another writer has just created it.
   absl::flat_hash_set<std::string> durable_directories_;
@@ -124,15 +144,20 @@ class DirectoryStore final : public ObjectStore {
 
 class StagedFile final : public LocalFile<StagedObject> {
  public:
-  StagedFile(DirectoryStore& store, Descriptor file, std::string path, const Location& location)
-      : LocalFile(std::move(file), std::move(path)), store_(store), location_(location) {}
+  StagedFile(DirectoryStore& store, Descriptor file, std::string path, bool has_name,
+             const Location& location)
+      : LocalFile(std::move(file), std::move(path)),
+        store_(store),
+        has_name_(has_name),
+        location_(location) {}
   ~StagedFile() override {
-    if (!is_committed_) unlink(path_.c_str());
+    if (has_name_ && !is_committed_) unlink(path_.c_str());
   }
 
   Status Write(uint64_t offset, std::string_view data) override {
     RIDGEWAY_CHECK(!is_committed_);
-    return ToStoreError(WriteFully(file_.get(), offset, data, path_));
+    return WriteFully(file_.get(), offset, data, path_).ok() ? Status()
+                                                             : MakeStoreError("write", path_);
   }
 
   Status Resize(uint64_t size) override {
@@ -140,16 +165,26 @@ class StagedFile final : public LocalFile<StagedObject> {
     return ftruncate(file_.get(), size) == 0 ? Status() : MakeStoreError("resize", path_);
   }
 
-  Result<Location> Commit() override {
+  Result<PendingObject> Commit(uint64_t cluster_id) override {
     RIDGEWAY_CHECK(!is_committed_);
-    if (fsync(file_.get()) != 0) return MakeStoreError("sync", path_);
-    RIDGEWAY_RETURN_IF_ERROR(store_.MoveObject(path_, location_));
+    // The slow part of the sync comes first, since a staged object is easier to free.
+    constexpr unsigned kFlags =
+        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    if (sync_file_range(file_.get(), 0, 0, kFlags) != 0 && errno != ENOSYS) {
+      return MakeStoreError("write", path_);
+    }
+    const PendingObject object{location_, cluster_id};
+    if (Status status = store_.MoveObject(file_.get(), path_, has_name_, object); !status.ok()) {
+      std::ignore = store_.DeleteObject(object);
+      return status;
+    }
     is_committed_ = true;
-    return location_;
+    return object;
   }
 
  private:
   DirectoryStore& store_;
+  const bool has_name_;
   const Location location_;
   bool is_committed_ = false;
 };
@@ -161,23 +196,34 @@ Result<std::shared_ptr<StagedObject>> DirectoryStore::CreateObject() {
     location.object >>= 1;
   } while (access(GetPath(location).c_str(), F_OK) == 0);
   std::string path = fmt::format("{}/.staging/{}", base_directory_, location.object);
-  RIDGEWAY_RETURN_IF_ERROR(CreateDirectory(std::string(GetParentPath(path))));
-  Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
-  if (!file.IsOpen()) return MakeStoreError("create", path);
-  return {std::make_shared<StagedFile>(*this, std::move(file), std::move(path), location)};
-}
-
-Status DirectoryStore::MoveObject(const std::string& staging_path, const Location& location) {
-  const std::string path = GetPath(location);
   const std::string directory(GetParentPath(path));
   RIDGEWAY_RETURN_IF_ERROR(CreateDirectory(directory));
-  if (rename(staging_path.c_str(), path.c_str()) != 0) {
-    return MakeStoreError("commit the staged object", staging_path);
+  // The kernel frees a file without a name when the process dies. NFS, for one, has no such files.
+  Descriptor file(
+      can_link_descriptors_ ? open(directory.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, 0666) : -1);
+  const bool has_name = !file.IsOpen();
+  if (has_name) file = Descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  if (!file.IsOpen()) return MakeStoreError("create", path);
+  return {
+      std::make_shared<StagedFile>(*this, std::move(file), std::move(path), has_name, location)};
+}
+
+Status DirectoryStore::MoveObject(int file, const std::string& staging_path, bool has_name,
+                                  const PendingObject& object) {
+  const std::string entry_path = GetEntryPath(object);
+  if (!Descriptor(open(entry_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666)).IsOpen()) {
+    return MakeStoreError("create", entry_path);
   }
-  Status status = SyncParentDirectory(path);
-  if (status.ok()) status = SyncAncestors(directory);
-  if (!status.ok()) unlink(path.c_str());
-  return ToStoreError(status);
+  const std::string path = GetPath(object.location);
+  const std::string directory(GetParentPath(path));
+  RIDGEWAY_RETURN_IF_ERROR(CreateDirectory(directory));
+  const int result = has_name ? rename(staging_path.c_str(), path.c_str())
+                              : linkat(AT_FDCWD, fmt::format("/proc/self/fd/{}", file).c_str(),
+                                       AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW);
+  if (result != 0) return MakeStoreError("commit the staged object", staging_path);
+  if (fsync(file) != 0) return MakeStoreError("sync", path);
+  RIDGEWAY_RETURN_IF_ERROR(ToStoreError(SyncParentDirectory(path)));
+  return ToStoreError(SyncAncestors(directory));
 }
 
 Status DirectoryStore::CreateDirectory(const std::string& directory) {

@@ -11,8 +11,7 @@ namespace ridgeway::mount {
 // FsspecObjectStore gives it. `path_template` is an absolute directory, or a format string with
 // {object}, and optionally {server} and {group}. New objects get the server `server`.
 //
-// A staged object is a file of ".staging", in the deepest directory that does not depend on the
-// object's id.
+// python/ridgeway/staging.py describes the directory ".staging".
 Result<std::unique_ptr<ObjectStore>> OpenDirectoryStore(const std::string& path_template,
                                                         uint32_t server);
 

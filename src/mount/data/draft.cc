@@ -98,12 +98,12 @@ Status Draft::AppendTail(Draft& source, uint64_t start) {
   return {};
 }
 
-Result<Draft::Committed> Draft::Commit() {
+Result<Draft::Committed> Draft::Commit(uint64_t cluster_id) {
   Committed committed{base_->locations()};
   committed.locations.resize(kept_part_count_);
   if (size_ > kept_bytes_) {
-    RIDGEWAY_ASSIGN_OR_RETURN(location, staged_->Commit());
-    committed.locations.push_back(committed.new_location.emplace(location));
+    RIDGEWAY_ASSIGN_OR_RETURN(object, staged_->Commit(cluster_id));
+    committed.locations.push_back(committed.new_object.emplace(object).location);
   }
   return committed;
 }

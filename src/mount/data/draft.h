@@ -20,7 +20,7 @@ class Draft final : public ByteSource {
  public:
   struct Committed {
     std::vector<Location> locations;
-    std::optional<Location> new_location;  // No file has it yet.
+    std::optional<PendingObject> new_object;  // No file has it yet.
   };
 
   explicit Draft(std::shared_ptr<Contents> base);
@@ -44,7 +44,7 @@ class Draft final : public ByteSource {
   Status AppendTail(Draft& source, uint64_t start);
 
   // Returns the durable objects whose concatenation the bytes are. No change may follow.
-  Result<Committed> Commit();
+  Result<Committed> Commit(uint64_t cluster_id);
 
  private:
   // Makes the staged object hold the bytes from `offset` on. It may omit those from `end` on.

@@ -30,6 +30,12 @@ class Object : public ByteSource {
   virtual Result<uint64_t> GetSize() = 0;
 };
 
+// An object at its location that has a staging entry, by which a collector can find it.
+struct PendingObject {
+  Location location;
+  uint64_t cluster_id = 0;  // Of the namespace in which a file may have it.
+};
+
 // A new object, which is in the store's staging area until Commit. The destructor removes it from
 // there.
 class StagedObject : public Object {
@@ -39,7 +45,7 @@ class StagedObject : public Object {
 
   // Makes the object durable and immutable, at a location that no other object has or had. Fails
   // if the object has been removed from the staging area.
-  virtual Result<Location> Commit() = 0;
+  virtual Result<PendingObject> Commit(uint64_t cluster_id) = 0;
 };
 
 // Maps a location to immutable bytes. Thread-safe. A failure has the code io_error or no_space.
@@ -49,7 +55,10 @@ class ObjectStore {
 
   virtual Result<std::shared_ptr<Object>> OpenObject(const Location& location) = 0;
   virtual Result<std::shared_ptr<StagedObject>> CreateObject() = 0;
-  virtual Status DeleteObject(const Location& location) = 0;
+  // These remove the staging entry. ConfirmObject follows the publication, and fails if a collector
+  // has removed the entry first, and so may free the object.
+  virtual Status ConfirmObject(const PendingObject& object) = 0;
+  virtual Status DeleteObject(const PendingObject& object) = 0;
   virtual Result<struct statvfs> GetSpace() = 0;
 };
 

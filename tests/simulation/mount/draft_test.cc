@@ -21,7 +21,7 @@ std::string ReadAll(Draft& draft) {
 }
 
 size_t CommitAndReopen(MemoryStore& store, Draft& draft) {
-  const Result<Draft::Committed> committed = draft.Commit();
+  const Result<Draft::Committed> committed = draft.Commit(/*cluster_id=*/1);
   draft = OpenDraft(store, draft.size(), committed->locations);
   return committed->locations.size();
 }

@@ -232,6 +232,38 @@ TEST(FileSystemTest, WriterSurvivesAnotherHostsChmodButNotItsWrite) {
   EXPECT_EQ(store.objects.size(), 2);
 }
 
+TEST(FileSystemTest, OnlyAnUnknownOutcomeLeavesAStagingEntry) {
+  Scenario scenario;
+  scenario.Create("/log");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store);
+  ASSERT_TRUE(mount.Run(mount.Append("log", "published")).ok());
+  EXPECT_THAT(store.staging_entries, testing::IsEmpty());
+
+  const NodeId file = mount.CreateOpenFile(kRootNodeId, "file");
+  ASSERT_TRUE(mount.Run(mount->Write(file, 0, "unknown", false)).ok());
+  DropRequests(scenario, 1);
+  EXPECT_EQ(ToErrorNumber(mount.Run(mount->Flush(file))), ETIMEDOUT);
+  scenario.UnblockCalls();
+  ASSERT_EQ(store.staging_entries.size(), 1);
+  EXPECT_EQ(store.objects.at(*store.staging_entries.begin()), "unknown");
+}
+
+TEST(FileSystemTest, PublicationFailsIfItsStagingEntryIsRemovedMeanwhile) {
+  Scenario scenario;
+  MemoryStore store;
+  SimulatedMount mount(scenario, store);
+  const NodeId file = mount.CreateOpenFile(kRootNodeId, "file");
+  ASSERT_TRUE(mount.Run(mount->Write(file, 0, "data", false)).ok());
+  DropRequests(scenario, 1);
+  const auto flush = mount.Start(mount->Flush(file));
+  ASSERT_TRUE(scenario.simulator().RunUntil([&] { return !store.staging_entries.empty(); }, 1s));
+  store.staging_entries.clear();
+  scenario.UnblockCalls();
+  EXPECT_EQ(ToErrorNumber(mount.Wait(flush)), ETIMEDOUT);
+  EXPECT_EQ(mount.ReadFile(kRootNodeId, "file"), "data");  // Only a sweep may free its object.
+}
+
 TEST(FileSystemTest, EvictsTheOldestFilesThatAreNotOpen) {
   Scenario scenario;
   MemoryStore store;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "mount/data/object_store.h"
@@ -19,13 +20,19 @@ class MemoryStore final : public ObjectStore {
   Result<std::shared_ptr<StagedObject>> CreateObject() override {
     return {std::make_shared<MemoryObject>(*this, "")};
   }
-  Status DeleteObject(const Location& location) override {
-    objects.erase(location.object);
+  Status ConfirmObject(const PendingObject& object) override {
+    if (staging_entries.erase(object.location.object) > 0) return {};
+    return Status(ErrorCode::kIoError, "missing staging entry");
+  }
+  Status DeleteObject(const PendingObject& object) override {
+    objects.erase(object.location.object);
+    staging_entries.erase(object.location.object);
     return {};
   }
   Result<struct statvfs> GetSpace() override { return Status(ErrorCode::kIoError); }
 
   std::map<uint64_t, std::string> objects;
+  std::set<uint64_t> staging_entries;
   uint64_t written_bytes = 0;
   bool is_full = false;  // A write then stores half of its bytes, and fails.
 
@@ -55,9 +62,10 @@ class MemoryStore final : public ObjectStore {
       bytes_.resize(size);
       return {};
     }
-    Result<Location> Commit() override {
+    Result<PendingObject> Commit(uint64_t cluster_id) override {
       store_.objects[++store_.last_id_] = bytes_;
-      return Location{0, store_.last_id_};
+      store_.staging_entries.insert(store_.last_id_);
+      return PendingObject{{0, store_.last_id_}, cluster_id};
     }
 
    private:
