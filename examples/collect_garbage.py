@@ -38,6 +38,8 @@ def sweep_shared_locations(config_path: str | None) -> None:
     """Queues the locations that the last of their shared files has released."""
     subprocess.run(["ridgeway", *(["--config", config_path] if config_path else []), "garbage",
                     "sweep"], check=True, stdout=subprocess.DEVNULL)
+
+
 def collect_staged_objects(client: ridgeway.Client, storage_directory: Path, age_s: float) -> None:
     """Frees the objects of the mounts and fsspec writers that were killed. Needs fsspec."""
     from ridgeway.object_store import FsspecObjectStore

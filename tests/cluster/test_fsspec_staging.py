@@ -3,16 +3,18 @@
 import contextlib
 import errno
 import os
+import subprocess
+import sys
 from unittest import mock
 
 import pytest
 
 import ridgeway
+from local_cluster import REPOSITORY_ROOT, wait_until
 from ridgeway.fsspec import RidgewayFileSystem
 from ridgeway.object_store import FsspecObjectStore
 from ridgeway.staging import free_abandoned_objects
 from test_fsspec_writer_owners import run_program
-from test_garbage import start_example
 
 
 @pytest.fixture
@@ -46,10 +48,15 @@ def collect_garbage(client, store):
     for _ in range(2):
         free_abandoned_objects(client, store, 0)
     client.cluster.run("garbage", "sweep")
-    while (batch := client.read_garbage()).locations:
+
+    def free_batch():
+        batch = client.read_garbage()
         for location in batch.locations:
             store.delete_object(location)
         client.acknowledge_garbage(batch)
+        return client.cluster.run_json("garbage", "status")["location_count"] == 0
+
+    wait_until(free_batch, "an empty garbage queue")
 
 
 KILL_IN_CALL = """
@@ -133,7 +140,10 @@ def test_collector_of_another_cluster_leaves_a_staging_entry(cluster, directory,
 
 def test_collector_example_frees_a_staged_object(client, file_system, tmp_path):
     (tmp_path / "objects/0/.staging/7").write_bytes(b"staged")
-    for age_s, expected in [(3600, [b"old", b"staged"]), (0, [b"old"])]:
-        assert start_example(client.cluster, "collect_garbage.py", tmp_path / "objects",
-                             "--exit-when-empty", "--abandon-after", age_s).wait() == 0
+    for age_s, expected in [("3600", [b"old", b"staged"]), ("0", [b"old"])]:
+        subprocess.run([sys.executable, REPOSITORY_ROOT / "examples/collect_garbage.py",
+                        tmp_path / "objects", "--config", client.cluster.config_path,
+                        "--exit-when-empty", "--sweep-interval", "0", "--abandon-after", age_s],
+                       check=True, timeout=120,
+                       env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
         assert list_contents(file_system) == expected
