@@ -382,7 +382,8 @@ void CallService::BeginCut(const pb::BeginCutRequest& request, ShardReplyCallbac
     return respond(MakeAdminError(ErrorCode::kInvalidArgument,
                                   fmt::format("{} is not a shard count", request.shard_count())));
   }
-  if (request.has_scan_owner() && scan_cuts_.IsFull())
+  if (request.has_scan_owner() &&
+      !HasScanSlot(waiting_scan_owners_.count(request.scan_owner()), waiting_scan_owners_.size()))
     return respond(MakeAdminError(ErrorCode::kUnavailable, "too many scans wait for their cuts"));
   Task begin_cut = [this, request, respond = std::move(respond)]() mutable {
     pb::ShardCommand command;
@@ -392,7 +393,12 @@ void CallService::BeginCut(const pb::BeginCutRequest& request, ShardReplyCallbac
                     coordinator_.StartCut(begun.id(), request, ToAdminCallback(std::move(respond)));
                   });
   };
-  request.has_scan_owner() ? scan_cuts_.Submit(std::move(begin_cut)) : begin_cut();
+  if (!request.has_scan_owner()) return begin_cut();
+  scan_cuts_.Submit([this, owner = waiting_scan_owners_.insert(request.scan_owner()),
+                     begin_cut = std::move(begin_cut)]() mutable {
+    waiting_scan_owners_.erase(owner);
+    begin_cut();
+  });
 }
 
 }  // namespace ridgeway

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+#include <string>
+
 #include "runtime/paced_queue.h"
 #include "shard/coordination/prepare_queue.h"
 #include "shard/cut/scan_cuts.h"
@@ -59,6 +62,7 @@ class CallService {
   QuotaService quotas_;
   PrepareQueue prepares_{context_, commands_};
   PacedQueue scan_cuts_{context_.loop, kScanCutInterval};
+  std::multiset<std::string> waiting_scan_owners_;  // One for each task of `scan_cuts_`.
   CallbackGuard guard_;
 };
 

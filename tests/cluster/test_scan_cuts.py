@@ -125,9 +125,10 @@ def test_concurrent_scans_all_succeed_beside_a_backup(create_cluster, tmp_path):
     assert [usage.result() for usage in usages] == [EXPECTED_USAGE] * 40
 
 
-def test_scan_waits_for_one_of_the_limited_cuts(create_cluster):
+def test_scan_waits_only_for_the_cuts_of_its_credential(create_cluster, tmp_path):
     cluster = create_cluster()
     create_tree(cluster)
+    reader = cluster.issue_config(tmp_path, "reader", "--read", "/team/data")
     command = [get_program_path("ridgeway"), "--config", cluster.config_path, "--timeout=60"]
     with ExitStack() as stack:
         exports = [stack.enter_context(subprocess.Popen([*command, "export", "/team/data"],
@@ -138,6 +139,8 @@ def test_scan_waits_for_one_of_the_limited_cuts(create_cluster):
         usage = stack.enter_context(subprocess.Popen([*command, "du", "/team/data", "--json"],
                                                      stdout=subprocess.PIPE))
         stack.callback(usage.kill)
+        other_usage = run_as(reader, "du", "/team/data", "--json", "--timeout", 30).stdout
+        assert json.loads(other_usage) == EXPECTED_USAGE
         time.sleep(1)
         for export in exports:
             assert export.stdout.read().count(b"\n") > EXPECTED_USAGE["file_count"]

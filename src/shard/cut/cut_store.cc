@@ -10,6 +10,7 @@
 #include "protocol/message_parts.h"
 #include "protocol/scan_selector.h"
 #include "shard/cut/audit.h"
+#include "shard/cut/scan_cuts.h"
 #include "shard/recovery/inventory.h"
 
 namespace ridgeway {
@@ -17,7 +18,6 @@ namespace {
 
 // Scans, which any reader can start, have their own limit, so that they displace no backup.
 constexpr size_t kMaxCutCount = 4;
-constexpr size_t kMaxScanCutCount = 32;
 constexpr size_t kMaxPinResultCount = 64;
 constexpr Duration kUnusedTimeout = 10s;
 constexpr Duration kIdleTimeout = 60s;
@@ -40,27 +40,30 @@ CutStore::Cut::Cut(EventLoop& loop, const ShardState& state)
 
 void CutStore::Pin(uint64_t cut_id, const ShardState& state) {
   const auto intent = state.intents.intents().find(cut_id);
-  const bool is_scan =
-      intent != state.intents.intents().end() && intent->second.subtree().has_scan_owner();
-  if (!TryMakeRoom(is_scan)) return;
-  Cut& cut = cuts_.try_emplace(cut_id, loop_, state).first->second;
-  if (is_scan) cut.scan_owner = intent->second.subtree().scan_owner();
+  std::optional<std::string> scan_owner;
+  if (intent != state.intents.intents().end() && intent->second.subtree().has_scan_owner())
+    scan_owner = intent->second.subtree().scan_owner();
+  if (!TryMakeRoom(scan_owner)) return;
+  cuts_.try_emplace(cut_id, loop_, state).first->second.scan_owner = std::move(scan_owner);
   SetExpiry(cut_id, kUnusedTimeout);
 }
 
 // Aborted attempts and killed commands leave cuts behind. The cut of a running command stays.
-bool CutStore::TryMakeRoom(bool is_scan) {
-  size_t count = 0;
-  auto oldest = cuts_.end();
-  for (auto item = cuts_.begin(); item != cuts_.end(); ++item) {
-    if (item->second.scan_owner.has_value() != is_scan) continue;
-    if (count++ == 0 || item->second.last_request_time < oldest->second.last_request_time)
-      oldest = item;
+bool CutStore::TryMakeRoom(const std::optional<std::string>& scan_owner) {
+  while (true) {
+    size_t count = 0;
+    size_t owner_count = 0;
+    auto oldest = cuts_.end();
+    for (auto item = cuts_.begin(); item != cuts_.end(); ++item) {
+      if (item->second.scan_owner.has_value() != scan_owner.has_value()) continue;
+      if (item->second.scan_owner == scan_owner) ++owner_count;
+      if (count++ == 0 || item->second.last_request_time < oldest->second.last_request_time)
+        oldest = item;
+    }
+    if (scan_owner ? HasScanSlot(owner_count, count) : count < kMaxCutCount) return true;
+    if (oldest->second.last_request_time > loop_.Now() - kAbandonedCutAge) return false;
+    cuts_.erase(oldest);
   }
-  if (count < (is_scan ? kMaxScanCutCount : kMaxCutCount)) return true;
-  if (oldest->second.last_request_time > loop_.Now() - kAbandonedCutAge) return false;
-  cuts_.erase(oldest);
-  return true;
 }
 
 void CutStore::RecordPinResult(uint64_t log_index, uint64_t cut_id) {

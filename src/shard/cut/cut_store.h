@@ -54,7 +54,7 @@ class CutStore {
   };
 
   Result<pb::CutReply> ComparePinResult(const pb::CutRequest& request) const;
-  bool TryMakeRoom(bool is_scan);
+  bool TryMakeRoom(const std::optional<std::string>& scan_owner);
   void DropOldestCut();
   void SetExpiry(uint64_t cut_id, Duration delay);
   pb::CutReply DescribeCut(const Cut& cut, const pb::CutRequest& request) const;

@@ -15,6 +15,14 @@ inline constexpr uint32_t kScanCutFeatureVersion = 6;
 // Each holds the writes to its subtree for a few commits, so a coordinator spaces them.
 inline constexpr Duration kScanCutInterval = 50ms;
 
+// Of the cuts on one replica, and of those that wait for one coordinator.
+inline constexpr size_t kMaxScanCutCount = 48;
+
+// A credential takes at most two thirds of the slots that the others leave: 32 if it is alone.
+constexpr bool HasScanSlot(size_t owner_count, size_t total_count) {
+  return total_count < kMaxScanCutCount && owner_count < 2 * (kMaxScanCutCount - total_count);
+}
+
 // Unlike the pin of the whole namespace, it finds its shards as the rename of a directory does.
 inline bool IsSubtreePin(const pb::SubtreeIntent& intent) {
   return intent.action() == pb::SubtreeIntent::PIN && !IsRootPath(intent.prefix());

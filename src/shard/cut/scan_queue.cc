@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "shard/cut/scan_cuts.h"
+
 namespace ridgeway {
 namespace {
 
-constexpr size_t kMaxJobCount = 64;
+constexpr size_t kMaxJobCount = 2 * kMaxScanCutCount;  // A scan asks a follower for two pages.
 constexpr Duration kSampleInterval = 50ms;
 // The replies to a backup alone cause about this utilization of the loop.
 constexpr double kUnpacedUtilization = 0.1;
