@@ -88,6 +88,21 @@ def test_rename_between_shards_has_its_credential(cluster, client, directory, tm
         (f"{directory}/remote/f", "bob"), (f"{directory}/remote/d", "bob")]
 
 
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_mark_that_a_rename_inherits_is_reported(cluster, client, directory, is_remote):
+    destination = f"{directory}/target/f"
+    client.mkdir(f"{directory}/target")
+    if is_remote:
+        cluster.run("admin", "migrate", f"{directory}/target", "--to", 2)
+    client.create(destination, locations=[(1, 2)], shared=True)
+    client.create(f"{directory}/f", locations=[(1, 2)])
+    cursor = client.get_change_cursor()
+    client.rename(f"{directory}/f", destination, replace=True)
+    entry = client.lookup(destination)
+    changes, _ = read_remaining_changes(client, cursor)
+    assert entry.is_shared and changes[-1].entry == entry
+
+
 def test_path_limit_and_repeated_cursor(client, directory):
     cursor = client.get_change_cursor()
     client.create(f"{directory}-sibling")
@@ -130,7 +145,7 @@ def test_follow_ends_with_a_cursor_at_a_signal(cluster, client, directory):
                                stdout=subprocess.PIPE, text=True)
     with process:
         client.create(f"{directory}/f", size=3)
-        change = json.loads(process.stdout.readline())
+        change = next(line for line in map(json.loads, process.stdout) if "kind" in line)
         process.send_signal(signal.SIGINT)
         cursor = json.loads(process.stdout.readlines()[-1])["cursor"]
     assert process.returncode == 0
@@ -202,6 +217,7 @@ def replay_line(entries, line):
 
 def test_replay_from_a_backup_reproduces_the_namespace(create_cluster, tmp_path):
     cluster = create_cluster()
+    cluster.run("admin", "balancer", "off")
     cluster.run("changes", "enable")
     client = ridgeway.Client(cluster.config_path, timeout=60)
     for number in range(3):

@@ -27,15 +27,19 @@ Change::Kind GetKind(const Request& request) {
   }
 }
 
+void AppendChange(const ShardState& state, const ChangeFields& fields, const Entry& entry,
+                  std::string& output) {
+  AppendChangeFields(fields, output);
+  AppendReplyEntry(entry, output, state.name_space.GetVersionBase(entry.id));
+}
+
 void AppendChange(const ShardState& state, const Request& request, const ChangeOrigin& origin,
                   std::string& output) {
   ChangeFields fields{GetKind(request), origin.time_ns, origin.credential, request.path};
   if (fields.kind == Change::Kind::kRename) {
     fields.destination = request.moves_to_trash ? state.executor.trash_path() : request.destination;
   }
-  AppendChangeFields(fields, output);
-  const Entry& entry = state.executor.source().entry.attributes;
-  AppendReplyEntry(entry, output, state.name_space.GetVersionBase(entry.id));
+  AppendChange(state, fields, state.executor.source().entry.attributes, output);
 }
 
 // The coordinator's own intents begin and end in the order of its log. A cut changes nothing.
@@ -89,6 +93,12 @@ void RecordResolution(ShardState& state, const pb::Resolve& resolve) {
       state.intents.intents().find(std::ranges::max(resolve.committed_intent_ids()));
   if (intent == state.intents.intents().end() || !IsOrderedByFeed(state, intent->second)) return;
   state.changes.AppendRecord({.kind = FeedRecord::Kind::kResolution, .intent_id = intent->first});
+}
+
+void RecordImplicitUpdate(ShardState& state, std::string_view path, const Entry& entry) {
+  state.changes.AppendRecord({}, [&](std::string& output) {
+    AppendChange(state, {.kind = Change::Kind::kUpdate, .path = path}, entry, output);
+  });
 }
 
 // A shard that joined after `changes enable` adopts the epoch with its first import, whose decision

@@ -32,6 +32,9 @@ void RecordPrepare(ShardState& state, const pb::Intent& intent);
 // Call it before `resolve` is applied.
 void RecordResolution(ShardState& state, const pb::Resolve& resolve);
 
+// For a change that a participant has made by itself, which has no credential.
+void RecordImplicitUpdate(ShardState& state, std::string_view path, const Entry& entry);
+
 // Sets pb::ShardReply::change_position.
 void DescribeChangePosition(const ShardState& state, pb::ShardReply& reply);
 

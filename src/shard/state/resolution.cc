@@ -70,6 +70,7 @@ void CommitDestination(ShardState& state, const pb::DestinationIntent& destinati
     StoredEntry file = GetMovedEntry(destination.entries());
     if (InheritSharedFlag(slot.entry.attributes, file.attributes)) {
       name_space.PutEntry(*slot.parent.partition, slot.key, file);
+      if (state.changes.is_enabled()) RecordImplicitUpdate(state, slot.path, file.attributes);
       return AddUsage(*slot.parent.partition, Usage::FromEntry(file.attributes));
     }
   }

@@ -97,7 +97,8 @@ class Dataset {
     const WriteBatchHeader header;
     for (ByteReader reader(batch); !reader.empty();) {
       for (const auto& write : batch_reader_.ReadGroup(reader, header, state)) {
-        const AppliedWrite applied = ApplyWrite(state, write.request, header, &write.slot);
+        const AppliedWrite applied =
+            ApplyWrite(state, write.request, header, &write.slot, {}, "training-job");
         RIDGEWAY_CHECK(applied.partition != nullptr && applied.result->error == ErrorCode::kOk);
       }
     }
@@ -217,6 +218,10 @@ BENCHMARK(MeasureList)->Iterations(kWriteCount);
 // writes in a log entry.
 void MeasureWrite(benchmark::State& state) {
   Dataset& dataset = GetDataset();
+  for (ShardState& replica : dataset.replicas) {
+    if (replica.changes.is_enabled() != (state.range(1) != 0))
+      replica.changes.RaiseEpoch(replica.changes.epoch() + 1);
+  }
   std::vector<std::string> paths(kWriteCount);
   for (size_t index = 0; index < kWriteCount; ++index) {
     paths[index] = dataset.GenerateFilePath() + '-' + std::to_string(index);
@@ -239,7 +244,10 @@ void MeasureWrite(benchmark::State& state) {
     state.counters["delete_ns"] = measure(Operation::kDelete);
   }
 }
-BENCHMARK(MeasureWrite)->RangeMultiplier(4)->Range(1, 64)->Iterations(1);
+BENCHMARK(MeasureWrite)
+    ->ArgNames({"batch", "feed"})
+    ->ArgsProduct({{1, 4, 16, 64}, {0, 1}})
+    ->Iterations(1);
 
 // The steps of a migration of the root partition, for each entry.
 void MeasureMigration(benchmark::State& state) {

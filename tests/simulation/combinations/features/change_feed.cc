@@ -54,14 +54,15 @@ std::string ApplyChange(const Change& change, EntryMap& entries) {
   }
   if (found == entries.end()) return "its path is missing";
   Entry& entry = found->second;
-  if (change.kind == kUpdate ? entry.id != change.entry.id || entry.version >= change.entry.version
-                             : entry != change.entry) {
+  const bool changes_entry =
+      change.kind == kUpdate ||
+      (change.kind == kRename && change.entry.is_shared() && !entry.is_shared());
+  if (changes_entry ? entry.id != change.entry.id || entry.version >= change.entry.version
+                    : entry != change.entry) {
     return "the entry was " + DescribeEntry(entry);
   }
-  if (change.kind == kUpdate) {
-    entry = change.entry;
-    return {};
-  }
+  entry = change.entry;
+  if (change.kind == kUpdate) return {};
   EntryMap tree = ExtractTree(entries, change.path);
   if (change.kind == kRmdir && tree.size() > 1) return "it has children";
   if (change.kind != kRename) return {};
@@ -186,7 +187,10 @@ class ChangeFeed final : public Feature {
       world_.Trace("the feed has {}", description);
       if (const std::string problem = ApplyChange(change, replay.entries); !problem.empty())
         world_.Fail("the feed has {}, but {}", description, problem);
-      if (change.credential.empty() && !IsTrashPath(change.path))
+      const bool may_be_implicit =
+          IsTrashPath(change.path) ||
+          (change.kind == Change::Kind::kUpdate && change.entry.is_shared());
+      if (change.credential.empty() && !may_be_implicit)
         world_.Fail("the feed has {} without a credential", description);
     }
     replay.cursor = std::move(batch->cursor);
