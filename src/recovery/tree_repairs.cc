@@ -118,6 +118,9 @@ class TreeRepairer {
       attached_paths.insert(GetPrefix(*orphan));
       AttachOrphan(*orphan);
     }
+    // An attachment renames an entry that is in its way, and a later removal would miss that.
+    for (auto& [shard, repairs] : plan_.repairs)
+      std::ranges::stable_partition(repairs, &pb::Repair::has_remove_entry);
   }
 
   void AttachOrphan(const BoundaryDirectory& orphan) {

@@ -5,8 +5,9 @@ import json
 import pytest
 import ridgeway
 
+from expected_failure import convert_setup_assertions
 from local_cluster import run_program
-from test_garbage import drain_garbage
+from test_garbage import create_files, drain_garbage
 
 FILES = {f"/m/d/{number}": number for number in range(10)}
 
@@ -160,3 +161,29 @@ def test_import_needs_no_admin_role(cluster, client, tmp_path):
     run_program("ridgeway", "--config", config_path, "import", "-",
                 stdin=b"path,locations\n/m/new,7:100\n")
     assert client.lookup("/m/new").locations == [(7, 100)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the admin role reads the queue")
+def test_import_without_the_admin_role_creates_no_file_with_a_queued_location(cluster, client,
+                                                                              tmp_path):
+    with convert_setup_assertions():
+        config_path = cluster.issue_config(tmp_path, "owner", "--write", "/m")
+    client.delete("/m/d/1")
+    run_program("ridgeway", "--config", config_path, "import", "-", expected_status=None,
+                stdin=b"path,locations\n/m/d/1,7:1\n")
+    assert not (drain_garbage(cluster, client) and client.lookup_many(["/m/d/1"])[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shard keeps 32,768 deliveries")
+def test_import_refuses_a_location_that_was_delivered_long_ago(cluster, client):
+    with convert_setup_assertions():
+        client.delete("/m/d/1")
+        create_files(client, "/later", range(100, 100 + 32_768))
+        client.remove_tree("/later", permanent=True)
+        assert len(drain_garbage(cluster, client)) == 32_769
+    import_files(cluster, FILES, expected_status=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the listing has no end marker")
+def test_mirror_refuses_a_truncated_listing_of_another_program(cluster):
+    mirror_files(cluster, dict(list(FILES.items())[:-1]), expected_status=1)

@@ -50,5 +50,18 @@ TEST_F(RepairPlanTest, CycleLosesALinkAndNoPartition) {
   EXPECT_EQ(plan.repairs.at(3)[0].remove_entry().id(), kFirstId);
 }
 
+// The attachment of "/t/v/d" renames an entry "/t/v", which a later removal would then miss.
+TEST_F(RepairPlanTest, StaleLinkIsRemovedBeforeAnyAttachment) {
+  constexpr EntryId kParentId = 300;
+  inventories_[0].mutable_space()->mutable_partitions()->RemoveLast();
+  AddPartition(1, {.prefix = "/", .directory_id = kRootId, .boundaries = {{"t", {kParentId}}}});
+  AddPartition(2, {.prefix = "/t", .directory_id = kParentId, .boundaries = {{"v", {kFirstId}}}});
+  AddPartition(1, {.prefix = "/t/renamed", .directory_id = kFirstId});
+  AddPartition(1, {.prefix = "/t/v/d", .directory_id = kSecondId});
+  const RepairPlan plan = PlanTreeRepair(PartitionGraph(inventories_));
+  ASSERT_THAT(plan.repairs.at(2), testing::SizeIs(3));
+  EXPECT_EQ(plan.repairs.at(2)[0].remove_entry().id(), kFirstId);
+}
+
 }  // namespace
 }  // namespace ridgeway::recovery

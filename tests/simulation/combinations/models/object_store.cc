@@ -43,8 +43,9 @@ void ObjectStore::RecordSharedFiles(const ShardView& after) {
     const size_t staging_index = entry.path.find(kStagingComponent);
     const bool is_new_copy = is_new && staging_index != std::string::npos;
     for (const ObjectId object : entry.objects) {
-      objects_[object].was_shared = true;
-      if (!is_new_copy || HasOtherMarkedOwner(object, id)) continue;
+      // A file that replaces a staged one inherits the mark, but has objects of its own.
+      const bool was_shared = std::exchange(objects_[object].was_shared, true);
+      if (!is_new_copy || !was_shared || HasOtherMarkedOwner(object, id)) continue;
       objects_[object].has_orphaned_copy = true;
       const size_t separator = std::min(entry.path.find('/', staging_index + 1), entry.path.size());
       orphaned_copies_[id] = {world_.Now(), entry.path.substr(separator)};
