@@ -52,3 +52,11 @@ so the old ones probably kept trying the dead nodes. That was not traced.
 
 The load of 228M entries took 376 s, or 50,000 entries/s for each host. It had 82 elections, and its longest write pause was 434 ms.
 On the nine remaining hosts, `du /` and `find / --server 17` took 3.7 s each, with about 1 s of client CPU time. `backup --parts` from one host of 4 cores wrote 2.2M entries/s at 1.9 cores, and was stopped after 70 s.
+
+## Questions that this cluster left open
+
+A host had 19 peers, and the total rate was at most 500,000/s. A run at 3.2M/s has about 280 peers, and a packet costs more with each. So one cluster of about a third of that size must show:
+
+6. What does a host carry with about 100 peers, and so how many does 3.2M/s need?
+7. Does a checkpoint split in time at 1 to 2M/s?
+8. With 10M entries on each of over 100 shards: do cold clients, the load or the loss of a domain cause failures, and how long is the slowest rebuild now?
