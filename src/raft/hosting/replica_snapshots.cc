@@ -151,7 +151,10 @@ ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) con
   if (GetReplayExcessBytes() > 0) return Urgency::kDue;
   if (host_.log->IsIdle() && !state_.IsBehindInApply()) allowed_bytes /= kIdleRatioDivisor;
   // Growth of the state counts too, because compressed entries understate the work of a replay.
-  allowed_bytes -= static_cast<double>(state_bytes - std::min(state_bytes, saved_state_bytes_));
+  // A bulk load would then write its states four times over, so that waits for the load's end.
+  if (!host_.log->IsBulkLoading()) {
+    allowed_bytes -= static_cast<double>(state_bytes - std::min(state_bytes, saved_state_bytes_));
+  }
   return GetLogFillRatio(allowed_bytes) >= 1 ? Urgency::kDue : Urgency::kNone;
 }
 

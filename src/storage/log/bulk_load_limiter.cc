@@ -7,7 +7,8 @@
 namespace ridgeway::wal {
 namespace {
 
-constexpr uint64_t kStateBytesPerLogByte = 6;
+// The nodes of a host share its disk, and do not count each other's snapshots.
+constexpr uint64_t kSurplusBytesPerLogByte = 16;
 constexpr uint64_t kSegmentsBeforeSnapshots = 4;
 constexpr uint64_t kSegmentsBeforeRateLimit = 12;
 constexpr Duration kIntervalPerSegment = 8ms;
@@ -15,8 +16,10 @@ constexpr Duration kMaxChunkInterval = 80ms;
 
 }  // namespace
 
-void BulkLoadLimiter::Update(uint64_t large_batch_bytes, uint64_t state_bytes) {
-  const uint64_t allowed_bytes = state_bytes / kStateBytesPerLogByte;
+void BulkLoadLimiter::Update(uint64_t large_batch_bytes, uint64_t state_bytes,
+                             uint64_t surplus_bytes) {
+  const uint64_t allowed_bytes =
+      std::clamp(surplus_bytes / kSurplusBytesPerLogByte, state_bytes / 6, state_bytes * 3 / 4);
   excess_segment_count_ =
       (large_batch_bytes - std::min(large_batch_bytes, allowed_bytes)) / segment_bytes_;
 }

@@ -7,13 +7,15 @@
 namespace ridgeway::wal {
 
 // Bounds the log of a bulk load, which otherwise outruns the snapshots that free it. The segments
-// of large commits may hold a sixth of the states. Four segments beyond that, snapshots are forced,
-// and after eight more, the rate of each group is limited.
+// of large commits may hold three quarters of the states, or as little as a sixth if the disk is
+// short of space. Four segments beyond that, snapshots are forced, and after eight more, the rate
+// of each group is limited.
 class BulkLoadLimiter {
  public:
   explicit BulkLoadLimiter(uint64_t segment_bytes) : segment_bytes_(segment_bytes) {}
 
-  void Update(uint64_t large_batch_bytes, uint64_t state_bytes);
+  // For `surplus_bytes`, see SpacePolicy.
+  void Update(uint64_t large_batch_bytes, uint64_t state_bytes, uint64_t surplus_bytes);
 
   bool ShouldForceSnapshots() const;
 

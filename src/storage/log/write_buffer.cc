@@ -85,6 +85,11 @@ size_t WriteBuffer::GetBytes(GroupId group) const {
   return found == queues_.end() ? 0 : found->second.byte_count;
 }
 
+LogIndex WriteBuffer::GetBaseIndex(GroupId group) const {
+  const auto found = queues_.find(group);
+  return found == queues_.end() ? 0 : found->second.base_index;
+}
+
 TimePoint WriteBuffer::GetEarliestReadyTime() const {
   TimePoint earliest = TimePoint::max();
   for (const auto& [id, queue] : queues_) {

@@ -39,6 +39,9 @@ class WriteBuffer {
   bool IsEmpty() const { return chunk_count_ == 0; }
   size_t GetBytes(GroupId group) const;
 
+  // The base of the group's log once its buffered writes are durable.
+  LogIndex GetBaseIndex(GroupId group) const;
+
   // The earliest time at which a buffered chunk was or will be ready to commit, or
   // TimePoint::max().
   TimePoint GetEarliestReadyTime() const;

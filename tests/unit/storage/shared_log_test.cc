@@ -193,6 +193,51 @@ TEST(LogRecoveryTest, FreesEntriesWithTheBatchThatDiscardsThem) {
   EXPECT_EQ(group.entries, (std::vector<LogEntry>{{100, 1, 0, "data"}}));
 }
 
+class LoadedLog : public LogHarness {
+ public:
+  static constexpr uint64_t kSegmentBytes = 256 << 10;
+  static constexpr uint64_t kStateBytes = 120 * kSegmentBytes;
+
+  explicit LoadedLog(uint64_t capacity_bytes) {
+    options = {.segment_bytes = kSegmentBytes, .max_group_commit_bytes = 128 << 10};
+    disk.GetConditions().capacity_bytes = capacity_bytes;
+    RIDGEWAY_CHECK(Restart().ok());
+  }
+
+  uint64_t GetStateBytes() const override { return kStateBytes; }
+
+  void AppendEntry() {
+    const std::string data(options.max_group_commit_bytes - 8192, 'x');
+    RIDGEWAY_CHECK(WaitUntilDurable(1, log->Append(1, ++last_index, 1, 0, data)));
+  }
+
+  // Returns the size of the log at which snapshots are forced.
+  uint64_t LoadUntilPinning() {
+    while (log->GetPinningGroups().empty() && last_index < 1000) AppendEntry();
+    return log->GetRetainedBytes();
+  }
+
+  LogIndex last_index = 0;
+};
+
+TEST(BulkLoadTest, SnapshotsAreForcedLaterOnADiskWithSpace) {
+  EXPECT_LT(LoadedLog(96 << 20).LoadUntilPinning(), LoadedLog::kStateBytes / 2);
+  const uint64_t log_bytes = LoadedLog(1 << 30).LoadUntilPinning();
+  EXPECT_GT(log_bytes, LoadedLog::kStateBytes * 3 / 4);
+  EXPECT_LT(log_bytes, LoadedLog::kStateBytes * 5 / 4);
+}
+
+TEST(BulkLoadTest, CompactionIsNotFollowedByAnotherForcedSnapshot) {
+  LoadedLog harness(1 << 30);
+  harness.LoadUntilPinning();
+  ASSERT_THAT(harness.log->GetPinningGroups(), ElementsAre(1));
+  harness.log->Compact(1, harness.last_index - 6, 1);
+  for (int count = 0; count < 8; ++count) {
+    EXPECT_THAT(harness.log->GetPinningGroups(), IsEmpty()) << count << " commits later";
+    harness.AppendEntry();
+  }
+}
+
 TEST(BulkLoadTest, RateLimitDelaysOnlyTheLoadingGroup) {
   constexpr GroupId kLoadingGroup = 1;
   constexpr GroupId kOtherGroup = 2;
