@@ -17,6 +17,7 @@ class ProgressBar {
   ProgressBar(std::string label, uint64_t total_bytes);
 
   void AddEntries(uint64_t entry_count) { entry_count_ += entry_count; }
+  void AddCompletedBytes(uint64_t byte_count) { completed_bytes_ += byte_count; }
   void SetCompletedBytes(uint64_t byte_count) { completed_bytes_ = byte_count; }
 
   double GetElapsedSeconds() const;

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/injected_bug.h"
 #include "cli/backup/backup_quotas.h"
+#include "cli/backup/backup_verifier.h"
 #include "cli/backup/cluster_metadata.h"
 #include "cli/backup/duplicate_trees.h"
 #include "cli/backup/restore_source.h"
@@ -14,7 +15,6 @@
 #include "cli/garbage/restore_guard.h"
 #include "cli/garbage/shared_locations.h"
 #include "cli/output.h"
-#include "cli/progress_bar.h"
 #include "protocol/frame.h"
 
 namespace ridgeway {
@@ -31,32 +31,6 @@ Result<RestoreScope> ParseScope(const RestoreRequest& request) {
       .destination = destination,
       .requires_directory = HasDirectorySuffix(*request.path) ||
                             HasDirectorySuffix(request.destination.value_or(*request.path))};
-}
-
-// Reads all of `source`.
-Result<EntryCounts> VerifyBackup(RestoreSource& source, const RestoreScope& scope,
-                                 absl::FunctionRef<Status(const EntryRecord&)> visit_record) {
-  ProgressBar progress("verify", source.size_bytes());
-  const std::string& staging_path = scope.trash_staging_path;
-  EntryCounts counts;
-  while (true) {
-    RIDGEWAY_ASSIGN_OR_RETURN(record, source.ReadRecord());
-    if (!record) break;
-    if (scope.requires_directory && record->type == EntryType::kFile &&
-        record->path == scope.destination) {
-      return Status(
-          ErrorCode::kNotDirectory,
-          fmt::format("{} is a file in the backup, but --path or --to ends in a slash; --to "
-                      "is the file's new path, not a directory to restore it into",
-                      QuoteText(scope.path)));
-    }
-    counts.AddEntry(record->type,
-                    !staging_path.empty() && HasPathPrefix(record->path, staging_path));
-    RIDGEWAY_RETURN_IF_ERROR(visit_record(*record));
-    progress.AddEntries(1);
-    progress.SetCompletedBytes(source.consumed_bytes());
-  }
-  return counts;
 }
 
 // `source` has returned no record.
@@ -77,17 +51,15 @@ Status MakeMissingEntryError(const BackupReader& backup, const RestoreScope& sco
                                 : ", but its trash has: pass --path " + QuoteText(trashed_path)));
 }
 
-struct VerifiedBackup {
-  std::unique_ptr<RestoreSource> source;  // At its end.
-  EntryCounts counts;
+struct VerifiedBackup : VerifiedScope {
   SharedLocations shared;
 };
 
-// Calls VerifyBackup with `visit_record`. With `compares_locations`, that pass also searches for
-// shared locations, and a second one for their paths.
+// Calls VerifyScope with `visit_record`. With `compares_locations`, that pass takes one thread and
+// also searches for shared locations, and a second one for their paths.
 Result<VerifiedBackup> VerifyAndSearch(const BackupReader& backup, const RestoreScope& scope,
-                                       bool compares_locations,
-                                       absl::FunctionRef<Status(const EntryRecord&)> visit_record) {
+                                       bool compares_locations, size_t thread_count,
+                                       RecordVisitor visit_record) {
   VerifiedBackup verified;
   const auto walk_owners = [&](OwnerVisitor visit_owner) -> Status {
     const bool is_first_pass = verified.source == nullptr;
@@ -98,11 +70,11 @@ Result<VerifiedBackup> VerifyAndSearch(const BackupReader& backup, const Restore
           GetParentPath(record.path), GetBaseName(record.path), record.locations,
           AttributeFields::ParseValid(record.attribute_block).Has(AttributeFields::kShared));
     };
-    RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
-    RIDGEWAY_ASSIGN_OR_RETURN(counts, VerifyBackup(*source, scope, visit));
-    if (!IsRootPath(scope.path) && counts.file_count + counts.directory_count == 0)
-      return MakeMissingEntryError(backup, scope, *source);
-    verified = {std::move(source), counts};
+    RIDGEWAY_ASSIGN_OR_RETURN(
+        pass, VerifyScope(backup, scope, compares_locations ? 1 : thread_count, visit));
+    if (!IsRootPath(scope.path) && pass.counts.file_count + pass.counts.directory_count == 0)
+      return MakeMissingEntryError(backup, scope, *pass.source);
+    verified = {std::move(pass)};
     return {};
   };
   RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocations(walk_owners));
@@ -111,13 +83,14 @@ Result<VerifiedBackup> VerifyAndSearch(const BackupReader& backup, const Restore
 }
 
 Result<EntryCounts> VerifyWithoutCluster(const BackupReader& backup, const RestoreScope& scope,
-                                         bool has_queue) {
+                                         bool has_queue, size_t thread_count) {
   const auto check_path = [](const EntryRecord& record) {
     if (record.path.size() <= kMaxScanPathBytes) return Status();
     return AddContext("only --keep-going restores the other entries",
                       MakePathLengthError(record.path, kMaxScanPathBytes));
   };
-  RIDGEWAY_ASSIGN_OR_RETURN(verified, VerifyAndSearch(backup, scope, has_queue, check_path));
+  RIDGEWAY_ASSIGN_OR_RETURN(verified,
+                            VerifyAndSearch(backup, scope, has_queue, thread_count, check_path));
   const Status sharing = CheckNoLocationIsShared(
       verified.shared, "a restore of the whole backup leaves the delivery suspended");
   if (!sharing.ok()) PrintMessage("warning: " + sharing.message());
@@ -259,7 +232,8 @@ Status CompareOwners(Session& session, const BackupReader& backup, const Restore
     if (compares) locations.AddFile(record);
     return Status();
   };
-  RIDGEWAY_ASSIGN_OR_RETURN(verified, VerifyAndSearch(backup, scope, compares, add_file));
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      verified, VerifyAndSearch(backup, scope, compares, request.import.thread_count, add_file));
   locations.Sort();
   if (request.path && !request.accepts_freed_data) {
     RIDGEWAY_RETURN_IF_ERROR(
@@ -356,7 +330,8 @@ Result<EntryCounts> RestoreBackup(Session& session, const BackupReader& backup,
   }
   if (!request.verify_only) return VerifyAndRestore(session, backup, metadata, request, scope);
   if (is_whole_backup) scope.trash_staging_path = GetTrashStagingPath(metadata);
-  return VerifyWithoutCluster(backup, scope, metadata.garbage().settings().enabled());
+  return VerifyWithoutCluster(backup, scope, metadata.garbage().settings().enabled(),
+                              request.import.thread_count);
 }
 
 }  // namespace ridgeway

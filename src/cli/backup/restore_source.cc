@@ -18,8 +18,8 @@ std::string_view GetStagedTreeId(std::string_view path, std::string_view staging
 }
 
 Result<std::unique_ptr<RestoreSource>> RestoreSource::Open(const BackupReader& backup,
-                                                           const RestoreScope& scope) {
-  BackupSelection selection = scope.selection;
+                                                           const RestoreScope& scope,
+                                                           BackupSelection selection) {
   // Without a live entry to restore, the source reads the trash, whatever its path.
   if (!scope.selected_tree_ids.empty()) selection.has_directories = selection.has_files = false;
   if (selection.has_directories || selection.has_files) selection.path = scope.path;

@@ -44,7 +44,13 @@ class RestoreSource final : public RecordSource {
  public:
   // `scope` must outlive the source.
   static Result<std::unique_ptr<RestoreSource>> Open(const BackupReader& backup,
-                                                     const RestoreScope& scope);
+                                                     const RestoreScope& scope) {
+    return Open(backup, scope, scope.selection);
+  }
+  // `selection` replaces that of `scope`.
+  static Result<std::unique_ptr<RestoreSource>> Open(const BackupReader& backup,
+                                                     const RestoreScope& scope,
+                                                     BackupSelection selection);
 
   Result<std::optional<EntryRecord>> ReadRecord() override;
   uint64_t record_line_number() const override { return reader_->record_line_number(); }
@@ -54,6 +60,9 @@ class RestoreSource final : public RecordSource {
   uint64_t consumed_bytes() const override { return reader_->consumed_bytes(); }
   uint64_t size_bytes() const override { return reader_->size_bytes(); }
   DirectoryTimes ScanDirectoryTimes() const override { return {}; }
+
+  // Counts the records of `other`, which has read other files of the backup, toward the fractions.
+  void AddWeightOf(const RestoreSource& other) { total_weight_ += other.total_weight_; }
 
   // The trees below `trash_staging_path`. Requires that all records were read.
   std::vector<StagedTree> GetStagedTrees() const;
