@@ -43,6 +43,22 @@ Computed for 200 million entries: 7 s with 16 threads, and 150 s on 30 cores. Ne
 
 Left as it was: `--merge` with the queue off still reads the whole backup, a restore into a cluster in use keeps its locations in memory, and the search for all shared locations sorts them in one command.
 
+## Where a restore's time goes
+
+3 million entries, on three cores for the nodes and the command together.
+
+| Run | Seconds | CPU of the command | CPU of each node | Entries on a shard |
+| --- | --- | --- | --- | --- |
+| The benchmark's loader, 3 nodes | 20.7 | 10.5 s | 9.7 to 14.8 s | |
+| `restore`, 3 nodes | 19.7 | 12.0 s | 10.8 to 11.2 s | 896,000 to 1,112,000 |
+| `restore`, 16 nodes | 31.0 | 14.5 s | 3.6 to 5.6 s | 164,000 to 211,000 |
+
+The guess was that a new cluster takes the load on few shards, and should be partitioned from the backup's index first. It was wrong at this size: the importer's splits already spread it evenly.
+A restore costs what [any bulk load](../bulk-load.md) does, and no function of the nodes has 4% of their profile. Computed for 200 million entries on 16 nodes with a core each: 140 to 280 s for the creates.
+
+Before the first create, one thread verified the backup, which computes to another 50 s. Each of `--threads` now verifies a share of a backup in parts, unless locations are compared.
+With three threads, 3 million entries took 0.55, 0.48 and 0.31 s instead of 0.84, 0.91 and 0.69 s, in alternating runs. The 300 s remain unmeasured.
+
 ## Quotas on one shard
 
 A restore of 2,850 quotas on three shards left 2,317, 268 and 266 partitions. From 1,024 partitions on, a new quota first splits its directory off and migrates it, at about 35 a second.

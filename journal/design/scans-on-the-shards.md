@@ -32,7 +32,13 @@ Two things differ from a rename, which first makes its source a boundary. The co
 partition's migration: otherwise its new owner could rename a file into a shard that is pinned later, and the cut would have the file twice. That was found by reading, not by a test.
 
 Any reader can now hold the writes of its subtree, so a coordinator starts 20 such cuts a second. They have 32 slots of their own, and are dropped first when memory is short.
-Not solved: one credential can take all 32.
+At first one credential could take all 32, and fill the coordinator's queue as well.
+
+| Option | Verdict |
+| --- | --- |
+| A fixed limit for each credential | A team that is alone could run fewer scans than before |
+| Drop a cut of the credential that has the most | Ends a running export halfway |
+| 48 slots, of which a credential takes two thirds of what the others leave | Chosen. One credential still gets 32, a second 11 and a third 4. The queue has the same rule |
 
 A tree that fits into the first page of a live walk is already atomic, and takes no cut. With `--server` the trash is listed before and after that page.
 
@@ -56,7 +62,9 @@ Medium trees got slower. Medians of 11 alternating runs, in milliseconds:
 | 5,000 | 20; 55 | 28; 65 |
 | 50,000 | 30; 56 | 89; 108 |
 
-In a system call trace, most of the difference was a new client with its TLS handshake for each replica. Connecting to the leader alone until a second page is needed would remove most of it; not built.
+In a system call trace, most of the difference was a new client with its TLS handshake for each replica. A later trace, at 42 ms against 20, divided it further: 7 ms for the first TLS context and handshake,
+which any cut needs, 2 ms for each replica's own context, and the rest for three handshakes and the pin. Connecting to one replica alone would save about 9 ms. It is not built, because the other two would
+then get no release, and keep the old pages for 10 s after each `du`. One client for all replicas would save the contexts, and needs control requests that never move to another node.
 
 ## Pacing
 
