@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/bursts/burst_run.h"
 
@@ -34,6 +34,24 @@ TEST_P(GeneralOverloadTest, HalfAsMuchAgainAsTheCapacityIsServedWithoutAFailure)
 }
 
 INSTANTIATE_TEST_SUITE_P(ThreadCounts, GeneralOverloadTest, testing::Values(1, 2));
+
+// A known issue: with this many clients, even the longest send interval admits more frames than
+// the nodes can read, and overdue calls get few attempts.
+TEST(GeneralOverloadOfManyClientsTest, KnownIssueOldestCallsTimeOut) {
+  const BurstOptions options{.node_count = 3,
+                             .thread_count = 1,
+                             .client_count = 1200,
+                             .node_capacity = 1500,
+                             .round_trip_ms = 0.2,
+                             .background_load = 0.4,
+                             .surge_load = 0.8,
+                             .burst_s = 10,
+                             .recovery_s = 1};
+  const BurstResult result = RunBurst(options);
+  EXPECT_GT(result.GetGoodput(0s, 10s), 0.9 * 0.8 * options.node_capacity * options.node_count);
+  const size_t failed_count = result.Summarize(BurstClass::kLookup).failed_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0U), "failed_count");
+}
 
 }  // namespace
 }  // namespace ridgeway::simulation

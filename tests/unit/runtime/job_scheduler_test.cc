@@ -53,6 +53,20 @@ TEST_F(JobSchedulerTest, BackgroundWorkGetsASmallShareAndDoesNotStarve) {
   EXPECT_NEAR(ToSeconds(cpu_times_[1]) / ToSeconds(cpu_times_[2]), 8, 0.2);
 }
 
+TEST_F(JobSchedulerTest, ReceivingGetsALargerShareUnlessItsOwnReadsWait) {
+  Job receive_job(scheduler_, WorkClass::kReceive, 2, ReportMoreWork);
+  busy_job_.Wake();
+  receive_job.Wake();
+  RunSlices(1000);
+  EXPECT_NEAR(ToSeconds(cpu_times_[1]) / ToSeconds(cpu_times_[2]), 2, 0.1);
+
+  Job lookup_job(scheduler_, WorkClass::kLookup, 2, ReportMoreWork);
+  lookup_job.Wake();
+  cpu_times_.clear();
+  RunSlices(10'000);
+  EXPECT_NEAR(ToSeconds(cpu_times_[2]) / ToSeconds(cpu_times_[1]), 1 + 1.0 / 8, 0.01);
+}
+
 TEST_F(JobSchedulerTest, LightJobWaitsForAtMostOneSliceOfABusyOne) {
   Job light_job(scheduler_, WorkClass::kReceive, 2, ReportNoWork);
   busy_job_.Wake();
