@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "mount/frame_pool.h"
 #include "ridgeway/status.h"
 
 // GCC 12 destroys some temporaries of a co_await expression twice (GCC bug 99576). So such an
@@ -17,7 +18,7 @@ template <typename T>
 class [[nodiscard]] Async {
  public:
   // NOLINTNEXTLINE(readability-identifier-naming)
-  struct promise_type {
+  struct promise_type : PooledFrame {
     struct ResumeCaller : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> handle) noexcept {
         return handle.promise().caller;
@@ -57,7 +58,7 @@ class [[nodiscard]] Async {
 // The return type of a coroutine that starts at once, and that nobody awaits.
 struct Detached {
   // NOLINTNEXTLINE(readability-identifier-naming)
-  struct promise_type {
+  struct promise_type : PooledFrame {
     Detached get_return_object() { return {}; }
     std::suspend_never initial_suspend() { return {}; }
     std::suspend_never final_suspend() noexcept { return {}; }

@@ -40,15 +40,22 @@ enum class Access : uint8_t { kRead, kWrite, kTruncate };
 
 enum class AttributeCondition : uint8_t { kNone, kMustBeMissing, kMustExist };
 
+// A request for one page of a listing, which may outlive the listing.
+struct PageRequest {
+  TimePoint requested_at;
+  uint64_t sequence = 0;  // NodeTable's, at the request.
+  std::optional<Result<DirectoryPage>> reply;
+  std::function<void(bool)> on_reply;
+};
+
 // The state of one open directory.
 struct Listing {
   explicit Listing(NodeId directory_id) : directory(directory_id) {}
 
   NodeId directory;
-  DirectoryPage page;
-  uint64_t first_index = 0;  // Of `page` in the listing.
-  std::optional<TimePoint> requested_at;
-  uint64_t sequence = 0;  // NodeTable's, at the request.
+  std::shared_ptr<PageRequest> current;  // Null, or it has a page.
+  std::shared_ptr<PageRequest> next;
+  uint64_t first_index = 0;  // Of the current page in the listing.
 };
 
 // Returns the errno for `status`, or 0. ESTALE, for version_mismatch, makes the kernel look the
@@ -81,6 +88,11 @@ class FileSystem {
   Attributes GetAttributes(NodeId id) const;
 
   Async<Result<NodeInfo>> Create(NodeId parent_id, std::string name, NewEntry new_entry);
+  // These two act as Create and Open. The first returns at once, with a reference and a handle.
+  // Start the second before any other call. Those wait for it, and after its failure return its
+  // error.
+  NodeInfo OpenProvisional(NodeId parent_id, std::string_view name, Access access);
+  Async<Result<NodeInfo>> CompleteCreation(NodeId id, NewEntry new_entry, bool is_exclusive);
   Async<Status> Remove(NodeId parent_id, std::string name, EntryType type);
   Async<Status> Rename(NodeId parent_id, std::string name, NodeId new_parent_id,
                        std::string new_name, bool replace);
@@ -99,9 +111,8 @@ class FileSystem {
   // Returns the inode numbers of "." and "..".
   std::pair<uint64_t, uint64_t> GetDirectoryNumbers(NodeId id) const;
 
-  // Each successful Open and each OpenCreated needs one Release. The calls between need a handle.
+  // Each successful Open needs one Release. The calls between need a handle.
   Async<Status> Open(NodeId id, Access access);
-  void OpenCreated(NodeId id, Access access);
   // On success, it has called `deliver` once, on a worker thread.
   Async<Status> Read(NodeId id, uint64_t offset, size_t byte_count,
                      std::function<void(std::string_view)> deliver);
@@ -137,6 +148,7 @@ class FileSystem {
   // lookups.cc
   NodeInfo Describe(const Node& node) const;
   NodeInfo Register(const NodePointer& parent, std::string_view name, Entry entry);
+  std::shared_ptr<PageRequest> RequestPage(const NodePointer& directory, std::string cursor);
   Async<Status> RefreshDirectory(NodePointer directory);
   Async<Status> RefreshDirectoryBriefly(NodePointer directory);
   void CheckAncestors(const NodePointer& directory, const Status& status);
@@ -146,6 +158,7 @@ class FileSystem {
   Async<Result<Entry>> ReadConflictingEntry(NodePointer node, int attempt);
 
   // names.cc
+  Async<Result<Entry>> CreateEntry(NodePointer parent, std::string_view name, NewEntry new_entry);
   void DetachRemoved(const std::vector<NodePointer>& versions, bool is_same_entry);
 
   // open_files.cc

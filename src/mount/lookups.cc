@@ -65,6 +65,9 @@ Async<Result<NodeInfo>> FileSystem::Lookup(NodeId parent_id, std::string name) {
 
 Async<Result<NodeInfo>> FileSystem::GetMetadata(NodeId id) {
   const NodePointer node = nodes_.Get(id);
+  NodeLock lock(loop_, node->is_provisional ? node : nullptr);
+  co_await lock;
+  if (node->is_provisional) co_return node->file ? node->file->error : MakeStaleError();
   if (node->entry.is_directory() && node->is_attached &&
       loop_.Now() - node->refreshed_at >= options_.directory_ttl) {
     RIDGEWAY_CO_RETURN_IF_ERROR(co_await RefreshDirectoryBriefly(node));
@@ -79,33 +82,46 @@ Attributes FileSystem::GetAttributes(NodeId id) const {
 Async<Result<std::span<const NamedEntry>>> FileSystem::ReadListing(Listing& listing,
                                                                    uint64_t index) {
   const NodePointer directory = nodes_.Get(listing.directory);
-  bool restarts = !listing.requested_at || index < listing.first_index;
-  while (restarts || (index >= listing.first_index + listing.page.entries.size() &&
-                      !listing.page.cursor.empty())) {
-    ListPageOptions request{.limit = kListingPageEntryCount};
-    if (!restarts) request.cursor = listing.page.cursor;
-    const TimePoint requested_at = loop_.Now();
-    const uint64_t sequence = nodes_.sequence();
-    Result<DirectoryPage> page = co_await calls_.ListPage(Target(directory), std::move(request));
-    if (!page.ok()) {
-      CheckAncestors(directory, page.status());
-      co_return ToStaleIfMissing(page.status());  // The C library takes ENOENT for the end.
+  if (index < listing.first_index) listing = Listing(listing.directory);
+  while (true) {
+    const DirectoryPage* const page = listing.current ? &**listing.current->reply : nullptr;
+    const uint64_t end_index = listing.first_index + (page ? page->entries.size() : 0);
+    const bool is_last = page && page->cursor.empty();
+    // A reader that has come back for more gets the next page while it handles this one.
+    if (!listing.next && !is_last && (index > 0 || index >= end_index)) {
+      listing.next = RequestPage(directory, page ? page->cursor : "");
     }
-    listing.first_index = restarts ? 0 : listing.first_index + listing.page.entries.size();
-    listing.page = std::move(*page);
-    listing.requested_at = requested_at;
-    listing.sequence = sequence;
-    restarts = false;
+    if (is_last || index < end_index) {
+      co_return std::span(page->entries).subspan(std::min(index, end_index) - listing.first_index);
+    }
+    const std::shared_ptr<PageRequest> request = std::exchange(listing.next, nullptr);
+    if (!request->reply) co_await AwaitCallback<bool>([&](auto done) { request->on_reply = done; });
+    if (const Status status = request->reply->status(); !status.ok()) {
+      CheckAncestors(directory, status);
+      co_return ToStaleIfMissing(status);  // The C library takes ENOENT for the end.
+    }
+    listing.first_index = end_index;
+    listing.current = request;
   }
-  const std::span<const NamedEntry> entries = listing.page.entries;
-  co_return entries.subspan(std::min(index - listing.first_index, entries.size()));
+}
+
+std::shared_ptr<PageRequest> FileSystem::RequestPage(const NodePointer& directory,
+                                                     std::string cursor) {
+  const auto request = std::make_shared<PageRequest>(PageRequest{loop_.Now(), nodes_.sequence()});
+  ListPageOptions options{.cursor = std::move(cursor), .limit = kListingPageEntryCount};
+  Spawn(calls_.ListPage(Target(directory), std::move(options)),
+        [request](Result<DirectoryPage> page) {
+          request->reply = std::move(page);
+          if (request->on_reply) request->on_reply(true);
+        });
+  return request;
 }
 
 std::optional<NodeInfo> FileSystem::RegisterListed(const Listing& listing, const NamedEntry& item) {
   const NodePointer directory = nodes_.Get(listing.directory);
   const Duration ttl = (item.entry.is_directory() ? options_.directory_ttl : options_.file_ttl) -
-                       (loop_.Now() - *listing.requested_at);
-  if (ttl <= 0s || directory->change_sequence > listing.sequence) return std::nullopt;
+                       (loop_.Now() - listing.current->requested_at);
+  if (ttl <= 0s || directory->change_sequence > listing.current->sequence) return std::nullopt;
   const NodePointer node = nodes_.FindChild(*directory, item.name);
   if (node && node->entry != item.entry) return std::nullopt;
   NodeInfo info = Register(directory, item.name, item.entry);

@@ -9,6 +9,46 @@ namespace ridgeway::mount {
 
 Async<Result<NodeInfo>> FileSystem::Create(NodeId parent_id, std::string name, NewEntry new_entry) {
   const NodePointer parent = nodes_.Get(parent_id);
+  Result<Entry> entry = co_await CreateEntry(parent, name, std::move(new_entry));
+  if (!entry.ok()) co_return entry.status();
+  const NodeInfo info = Register(parent, name, std::move(*entry));
+  nodes_.RecordChange(*nodes_.Get(info.id));
+  co_return info;
+}
+
+NodeInfo FileSystem::OpenProvisional(NodeId parent_id, std::string_view name, Access access) {
+  const NodePointer parent = nodes_.Get(parent_id);
+  nodes_.RecordChange(*parent);
+  // No other node has this id.
+  const NodePointer node = nodes_.Register(parent, name, {.id = ~nodes_.sequence()});
+  node->is_provisional = true;
+  AddHandle(*node, access);
+  return {.id = node->id, .attributes = Describe(*node).attributes};
+}
+
+Async<Result<NodeInfo>> FileSystem::CompleteCreation(NodeId id, NewEntry new_entry,
+                                                     bool is_exclusive) {
+  const NodePointer node = nodes_.Get(id);
+  NodeLock lock(loop_, node);
+  co_await lock;
+  Result<Entry> entry = co_await CreateEntry(node->parent, node->name, std::move(new_entry));
+  nodes_.RecordChange(*node);
+  if (!entry.ok()) {
+    // If another host was faster, the kernel then opens that file, and checks its mode.
+    const bool is_repeated = entry.code() == ErrorCode::kExists && !is_exclusive;
+    node->file->error = is_repeated ? MakeStaleError() : entry.status();
+    MarkDiverged(*node);
+    co_return node->file->error;
+  }
+  nodes_.RemoveOpenNode(*node);
+  node->entry = std::move(*entry);
+  node->is_provisional = false;
+  nodes_.AddOpenNode(*node);
+  co_return Describe(*node);
+}
+
+Async<Result<Entry>> FileSystem::CreateEntry(NodePointer parent, std::string_view name,
+                                             NewEntry new_entry) {
   Attributes attributes{
       .mode = new_entry.mode & kMaxMode, .uid = new_entry.owner.uid, .gid = new_entry.owner.gid};
   if (const struct stat inherited = Describe(*parent).attributes; inherited.st_mode & S_ISGID) {
@@ -26,13 +66,8 @@ Async<Result<NodeInfo>> FileSystem::Create(NodeId parent_id, std::string name, N
           ? calls_.Mkdir(Target(parent, name), {.mtime_ns = mtime_ns, .attributes = attributes})
           : calls_.Create(Target(parent, name), {.mtime_ns = mtime_ns, .attributes = attributes});
   Result<Entry> entry = co_await creation;
-  if (!entry.ok()) {
-    CheckAncestors(parent, entry.status());
-    co_return entry.status();
-  }
-  const NodeInfo info = Register(parent, name, std::move(*entry));
-  nodes_.RecordChange(*nodes_.Get(info.id));
-  co_return info;
+  if (!entry.ok()) CheckAncestors(parent, entry.status());
+  co_return entry;
 }
 
 Async<Status> FileSystem::Remove(NodeId parent_id, std::string name, EntryType type) {

@@ -49,8 +49,9 @@ struct Node {
   Entry entry;  // As the service last returned it.
 
   uint64_t kernel_reference_count = 0;
-  bool is_attached = false;  // It is what its parent has under `name`.
-  bool is_unlinked = false;  // This mount has deleted or replaced it.
+  bool is_attached = false;     // It is what its parent has under `name`.
+  bool is_unlinked = false;     // This mount has deleted or replaced it.
+  bool is_provisional = false;  // Its creation is in progress or has failed.
   // The kernel's pages are those of no version. It is detached, and only takes appends.
   bool has_diverged = false;
   std::optional<std::list<Node*>::iterator> eviction_position;

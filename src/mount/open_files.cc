@@ -30,8 +30,6 @@ Async<Status> FileSystem::Open(NodeId id, Access access) {
   co_return status;
 }
 
-void FileSystem::OpenCreated(NodeId id, Access access) { AddHandle(*nodes_.Get(id), access); }
-
 Async<Status> FileSystem::Read(NodeId id, uint64_t offset, size_t byte_count,
                                std::function<void(std::string_view)> deliver) {
   const NodePointer node = nodes_.Get(id);
@@ -109,7 +107,8 @@ Draft FileSystem::CreateDraft(const Entry& entry) const {
 // To close or delete an object may block, so a worker destroys the former draft.
 void FileSystem::ReplaceDraft(OpenFile& file, Draft draft) {
   std::swap(file.draft, draft);
-  if (!draft.HasSameObjects(file.draft)) host_.RunOnWorker([former = std::move(draft)] {}, nullptr);
+  if (draft.HasSameObjects(file.draft) || !draft.HasOpenObjects()) return;
+  host_.RunOnWorker([former = std::move(draft)] {}, nullptr);
 }
 
 void FileSystem::AddHandle(Node& node, Access access) {
@@ -127,7 +126,8 @@ void FileSystem::RemoveHandle(Node& node, Access access) {
   if (access != Access::kRead) --node.file->writer_count;
   if (--node.file->handle_count > 0) return;
   nodes_.RemoveOpenNode(node);
-  host_.RunOnWorker([file = std::move(node.file)] {}, nullptr);
+  std::unique_ptr<OpenFile> file = std::move(node.file);
+  if (file->draft.HasOpenObjects()) host_.RunOnWorker([file = std::move(file)] {}, nullptr);
 }
 
 void FileSystem::MarkDiverged(Node& node) {

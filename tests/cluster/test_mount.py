@@ -445,6 +445,7 @@ def test_file_ttl_takes_attributes_from_a_listing(cluster, create_mount, client,
 def test_file_ttl_caches_files_but_no_writer_starts_from_the_cache(create_mount, other_mount):
     mount = create_mount("--file-ttl", 600)
     (mount / "file").write_bytes(b"old")
+    assert (mount / "file").read_bytes() == b"old"  # A create does not cache the name.
     (other_mount / "file").write_bytes(b"newer")
     assert (mount / "file").read_bytes() == b"old"
     with open(mount / "file", "r+b") as file:

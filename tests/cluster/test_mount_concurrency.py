@@ -1,5 +1,6 @@
 """A mount beside other clients, other processes of its host, and their signals."""
 
+import errno
 import os
 import signal
 import stat
@@ -34,6 +35,40 @@ def test_stat_is_linearizable_beside_other_calls_of_stat(mount, client, director
             result = os.stat(mount / "file")
             assert (result.st_mtime_ns, stat.S_IMODE(result.st_mode)) == (value, value)
     assert [task.result() for task in tasks] == [None] * 8
+
+
+def create_file(path, flags=os.O_EXCL):
+    """Unlike the built-in `open`, os.open is not followed by an fstat, which could fail instead."""
+    try:
+        descriptor = os.open(path, os.O_CREAT | os.O_RDONLY | flags, 0o600)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+    os.close(descriptor)
+    return "created"
+
+
+@pytest.mark.parametrize("options", [[], ["--file-ttl", 600]])
+def test_open_returns_the_outcome_of_its_create(create_mount, client, directory, options):
+    mount = create_mount(*options)
+    for index in range(100):
+        assert create_file(mount / str(index)) == "created"
+        assert client.lookup(f"{directory}/{index}").id == os.stat(mount / str(index)).st_ino
+    (mount / "sealed").mkdir()
+    client.seal_tree(f"{directory}/sealed")
+    assert [create_file(mount / "sealed/file", flags) for flags in (0, os.O_EXCL)] == ["EROFS"] * 2
+    assert not (mount / "sealed/file").exists()
+
+
+@pytest.mark.parametrize("flags, loser_result", [(os.O_EXCL, "EEXIST"), (0, "created")])
+def test_concurrent_creates_of_two_hosts(mount, other_mount, flags, loser_result):
+    with ThreadPoolExecutor(8) as pool:
+        for index in range(100):
+            paths = [mount / str(index), other_mount / str(index)] * 3
+            creates = [pool.submit(create_file, path, flags) for path in paths]
+            modes = [pool.submit(lambda path: path.exists() and path.stat().st_mode, path)
+                     for path in paths[:2]]
+            assert sorted(task.result() for task in creates) == [loser_result] * 5 + ["created"]
+            assert {task.result() for task in modes} <= {False, stat.S_IFREG | 0o600}
 
 
 @pytest.mark.parametrize("is_published", [False, True])

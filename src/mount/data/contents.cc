@@ -57,6 +57,7 @@ Result<Contents::OpenedObject> Contents::GetObject(size_t index) {
     RIDGEWAY_ASSIGN_OR_RETURN(object, store_.OpenObject(locations_[index]));
     RIDGEWAY_ASSIGN_OR_RETURN(size, object->GetSize());
     objects_[index] = {std::move(object), size};
+    has_open_objects_ = true;
   }
   return objects_[index];
 }

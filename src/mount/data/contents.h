@@ -28,6 +28,7 @@ class Contents final : public ByteSource {
 
   // Opens all objects that exist, so that they can be read after their deletion.
   void OpenObjects();
+  bool HasOpenObjects() const { return has_open_objects_; }  // Does not block.
 
   // Returns the size of each object if the contents are exactly their concatenation, so that a
   // further location would append its bytes. Otherwise the result is empty.
@@ -60,6 +61,7 @@ class Contents final : public ByteSource {
   std::mutex mutex_;
   std::vector<OpenedObject> objects_;
   std::atomic<size_t> copy_index_ = 0;  // Of the last copy that could be read.
+  std::atomic<bool> has_open_objects_ = false;
   std::atomic<bool> is_concatenation_;
 };
 

@@ -28,6 +28,9 @@ class Draft final : public ByteSource {
   uint64_t size() const { return size_; }
   Contents& base() const { return *base_; }
   bool UsesBase() const { return kept_bytes_ > 0; }
+  bool HasOpenObjects() const {
+    return staged_ || base_.use_count() > 1 || base_->HasOpenObjects();
+  }
   bool HasSameObjects(const Draft& other) const {
     return base_ == other.base_ && staged_ == other.staged_;
   }

@@ -17,6 +17,8 @@ namespace {
 constexpr std::string_view kUserPrefix = "user.";
 constexpr unsigned kMaxBackgroundRequestCount = 256;
 constexpr off_t kDotEntryCount = 2;
+// That of Linux 5.17. Other kernels, such as gVisor, have lower ones. See CreateFile.
+constexpr unsigned kEarlyReplyMinorVersion = 36;
 
 RequestContext& GetContext(fuse_req_t request) {
   return *static_cast<RequestContext*>(fuse_req_userdata(request));
@@ -211,10 +213,14 @@ void RemoveAttribute(fuse_req_t request, fuse_ino_t id, const char* name) {
 
 // Names.
 
+NewEntry DescribeNewEntry(fuse_req_t request, mode_t mode, const char* link_target = "") {
+  const fuse_ctx& caller = *fuse_req_ctx(request);
+  return {mode, {caller.uid, caller.gid}, link_target};
+}
+
 Async<Result<NodeInfo>> StartCreation(fuse_req_t request, fuse_ino_t parent, const char* name,
                                       mode_t mode, const char* link_target = "") {
-  const fuse_ctx& caller = *fuse_req_ctx(request);
-  return GetFileSystem(request).Create(parent, name, {mode, {caller.uid, caller.gid}, link_target});
+  return GetFileSystem(request).Create(parent, name, DescribeNewEntry(request, mode, link_target));
 }
 
 void CreateNode(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, dev_t) {
@@ -269,24 +275,35 @@ void Open(fuse_req_t request, fuse_ino_t id, fuse_file_info* file) {
       });
 }
 
+void DropProvisional(RequestContext& context, NodeId id, Access access) {
+  Run(context, context.file_system.Release(id, access),
+      [&context, id](const Status&) { context.file_system.Forget(id, 1); });
+}
+
+// The kernel holds the directory's lock until the reply. Afterwards, but before `open` returns,
+// Linux checks the new inode's permissions, for which it requests attributes that have expired. So
+// that request waits for the creation instead, and its error is that of `open`.
 void CreateFile(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                 fuse_file_info* file) {
   RequestContext& context = GetContext(request);
   if (!context.has_store) return (void)fuse_reply_err(request, EROFS);
   const Access access = PrepareHandle(*file);
-  Run(context, StartCreation(request, parent, name, mode),
-      [&context, request, access, handle = *file](const Result<NodeInfo>& info) {
-        // Another host was faster. The kernel then opens that file, and checks its mode.
-        if (info.code() == ErrorCode::kExists && !(handle.flags & O_EXCL)) {
-          return (void)fuse_reply_err(request, ESTALE);
-        }
-        if (!info.ok()) return ReplyWithStatus(request, info.status());
-        context.file_system.OpenCreated(info->id, access);
-        const fuse_entry_param entry = ToEntryParameters(*info);
-        if (fuse_reply_create(request, &entry, &handle) == 0) return;
-        Run(context, context.file_system.Release(info->id, access),
-            [&context, id = info->id](const Status&) { context.file_system.Forget(id, 1); });
+  const NodeInfo provisional = context.file_system.OpenProvisional(parent, name, access);
+  const auto reply = [&context, request, access, handle = *file](const NodeInfo& info) {
+    const fuse_entry_param entry = ToEntryParameters(info);
+    if (fuse_reply_create(request, &entry, &handle) != 0) DropProvisional(context, info.id, access);
+  };
+  const bool replies_early = context.protocol_minor_version >= kEarlyReplyMinorVersion;
+  Run(context,
+      context.file_system.CompleteCreation(provisional.id, DescribeNewEntry(request, mode),
+                                           file->flags & O_EXCL),
+      [=, &context, id = provisional.id](const Result<NodeInfo>& info) {
+        if (replies_early) return;
+        if (info.ok()) return reply(*info);
+        ReplyWithStatus(request, info.status());
+        DropProvisional(context, id, access);
       });
+  if (replies_early) reply(provisional);
 }
 
 void Read(fuse_req_t request, fuse_ino_t id, size_t byte_count, off_t offset, fuse_file_info*) {

@@ -5,7 +5,6 @@
 #include <span>
 #include <string>
 #include <thread>
-#include <vector>
 
 #include "mount/fuse/worker_pool.h"
 #include "runtime/event_loop.h"
@@ -31,7 +30,8 @@ class ReplyWriter {
   const std::thread::id loop_thread_ = std::this_thread::get_id();
   int descriptor_ = -1;
   size_t reply_count_ = 0;  // In this iteration.
-  std::vector<std::string> queue_;
+  std::string queue_;       // Each reply starts with its length.
+  size_t queued_count_ = 0;
   DeferredTask flush_;
   WorkerPool threads_{3};
 };

@@ -77,8 +77,8 @@ class SimulatedMount final : public Host {
   }
 
   NodeId CreateOpenFile(NodeId parent, const std::string& name) {
-    const NodeId id = Run(file_system_.Create(parent, name, {S_IFREG | 0644}))->id;
-    file_system_.OpenCreated(id, Access::kWrite);
+    const NodeId id = file_system_.OpenProvisional(parent, name, Access::kWrite).id;
+    EXPECT_TRUE(Run(file_system_.CompleteCreation(id, {S_IFREG | 0644}, true)).ok());
     return id;
   }
 
@@ -230,6 +230,29 @@ TEST(FileSystemTest, WriterSurvivesAnotherHostsChmodButNotItsWrite) {
   EXPECT_EQ(ToErrorNumber(mount.Run(mount->Flush(file))), ESTALE);
   EXPECT_EQ(mount.ReadFile(kRootNodeId, "file"), "onetwo");
   EXPECT_EQ(store.objects.size(), 2);
+}
+
+TEST(FileSystemTest, CallsOnAProvisionalFileWaitForItsCreation) {
+  Scenario scenario;
+  scenario.Create("/taken");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store);
+  for (const std::string name : {"free", "taken"}) {
+    const NodeId id = mount->OpenProvisional(kRootNodeId, name, Access::kWrite).id;
+    DropRequests(scenario, 1);
+    const auto creation = mount.Start(mount->CompleteCreation(id, {S_IFREG | 0600}, true));
+    scenario.simulator().RunFor(1ms);
+    const auto metadata = mount.Start(mount->GetMetadata(id));
+    const auto lookup = mount.Start(mount->Lookup(kRootNodeId, name));
+    scenario.simulator().RunFor(100ms);
+    EXPECT_FALSE(metadata->has_value());
+    scenario.UnblockCalls();
+    const int expected_error = name == "free" ? 0 : EEXIST;
+    EXPECT_EQ(ToErrorNumber(mount.Wait(creation).status()), expected_error);
+    EXPECT_EQ(ToErrorNumber(mount.Wait(metadata).status()), expected_error);
+    EXPECT_EQ(mount.Wait(lookup)->id == id, name == "free");
+    EXPECT_EQ(ToErrorNumber(mount.Run(mount->Write(id, 0, "x", false))), expected_error);
+  }
 }
 
 TEST(FileSystemTest, OnlyAnUnknownOutcomeLeavesAStagingEntry) {
