@@ -57,6 +57,8 @@ class ClientPool::FilteredTransport : public ClientTransport, private ClientTran
     handler_->OnClusterChosen(choice);
   }
   std::vector<Address> GetKnownNodes() const override { return handler_->GetKnownNodes(); }
+  bool AwaitsReplies() const override { return handler_->AwaitsReplies(); }
+  void PrefetchReplyState() const override { handler_->PrefetchReplyState(); }
 
   std::unique_ptr<ClientTransport> transport_;
   const bool& is_connected_;

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "node/control/frame_replies.h"
+#include "protocol/request_id.h"
 #include "raft/history.h"
 #include "raft/incarnation.h"
 
@@ -9,6 +10,8 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxVerifiedEntryCount = 1024;
+// A notice costs as much as a reply, and all clients of a shard need one after each leader change.
+constexpr uint32_t kFirstAttemptsPerNotice = 16;
 
 }  // namespace
 
@@ -29,11 +32,31 @@ bool ClientHistoryCheck::AdmitFrame(GroupId destination, RequiredEntry entry,
                 "its cluster map is from another history than the client's; see `ridgeway status`");
     return false;
   }
-  if (!ReplicaLacksEntry(destination, entry)) return true;
+  if (!ReplicaLacksEntry(destination, entry)) {
+    CorrectLocation(destination, entry, origin, frame);
+    return true;
+  }
   RIDGEWAY_COVER("fork.client_of_other_log");
   ReplyToEachRequest(port_, origin, frame,
                      {.disposition = Disposition::kNotLeader, .error = ErrorCode::kUnavailable});
   return false;
+}
+
+// A retry may follow a timeout of the former leader. A write is redirected anyway.
+void ClientHistoryCheck::CorrectLocation(ShardId shard, RequiredEntry entry,
+                                         const ClientOrigin& origin, std::string_view frame) {
+  ByteReader reader(frame);
+  if (!IsRead(reader.ReadFixed<Operation>()) ||
+      (!IsRetryId(reader.ReadVarint()) && ++frame_count_ % kFirstAttemptsPerNotice != 0) ||
+      copy_.GetRequiredEntry(shard) <= entry || !replicas_.members().contains(shard) ||
+      HasMapConflict()) {
+    return;
+  }
+  RIDGEWAY_COVER("node.sends_location_notice");
+  pb::RouteUpdate update;
+  copy_.AddLocations(shard, update);
+  const std::string routes = update.SerializeAsString();
+  SendReply(port_, origin, {.request_id = kLocationNoticeId, .routes = routes});
 }
 
 // A lower version may only lag. During a conflict it may also be from the rolled-back disks.

@@ -12,7 +12,8 @@
 
 namespace ridgeway {
 
-// Refuses the frames of clients that follow another history than this node's map or replica.
+// Refuses the frames of clients that follow another history than this node's map or replica, and
+// corrects the locations of those that lag behind.
 class ClientHistoryCheck final : private MapCopy::ForkState {
  public:
   ClientHistoryCheck(ClientPort& port, MapCopy& copy, const ForkDetector& fork_detector,
@@ -31,12 +32,15 @@ class ClientHistoryCheck final : private MapCopy::ForkState {
   }
   bool HasReplacedEntry(ShardId shard, RequiredEntry entry) const override;
   bool MapLacksEntry(RequiredEntry entry) const;
+  void CorrectLocation(ShardId shard, RequiredEntry entry, const ClientOrigin& origin,
+                       std::string_view frame);
 
   ClientPort& port_;
   const MapCopy& copy_;
   const ForkDetector& fork_detector_;
   const LocalReplicas& replicas_;
   absl::flat_hash_set<std::tuple<ShardId, uint64_t, uint64_t>> verified_entries_;
+  uint32_t frame_count_ = 0;
 };
 
 }  // namespace ridgeway

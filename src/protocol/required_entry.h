@@ -23,6 +23,10 @@ struct RequiredEntry {
   auto operator<=>(const RequiredEntry&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
+// The id of an unrequested reply, whose routes locate a shard that has had an election or a change
+// of members since the frame's entry. Followers answer reads too, so nothing else tells a reader.
+inline constexpr uint64_t kLocationNoticeId = 1;
+
 inline void AppendFramePrefix(RequiredEntry entry, std::string& frame) {
   if (entry.term == 0) return;
   frame.push_back(RequiredEntry::kPrefixTag);

@@ -60,6 +60,12 @@ class ClientTransport {
 
     // Returns the addresses at which the client has known nodes of its cluster.
     virtual std::vector<Address> GetKnownNodes() const { return {}; }
+
+    // While this is false, datagrams may stay unread until the next one arrives.
+    virtual bool AwaitsReplies() const { return true; }
+
+    // Starts to load the memory that OnFrame uses, while the transport reads its socket.
+    virtual void PrefetchReplyState() const {}
   };
 
   virtual ~ClientTransport() = default;

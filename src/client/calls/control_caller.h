@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "client/calls/abandonment.h"
 #include "client/flow/circuit_breakers.h"
 #include "client/routing/seeds.h"
@@ -70,6 +71,8 @@ class ControlCaller {
   void OnUnreachable(const Address& node);
   void FailRequests(const Status& error);
   bool FailAbandonedRequests();  // Returns true if there is one.
+  bool HasRequests() const { return !requests_.empty(); }
+  void PrefetchRequests() const { PrefetchBytes(&requests_, sizeof(requests_)); }
   bool IsRequestActive(uint64_t request_id) const;
 
   // Retries the requests that are in flight to `node` elsewhere. Returns true if so many nodes have

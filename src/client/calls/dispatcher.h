@@ -70,6 +70,8 @@ class Dispatcher : private ClientTransport::Handler {
   void OnAuthenticationFailure(const Address& node, const Status& error) override;
   void OnClusterChosen(const Result<ClusterChoice>& choice) override;
   std::vector<Address> GetKnownNodes() const override { return control_.nodes(); }
+  bool AwaitsReplies() const override { return call_count_ > 0 || control_.HasRequests(); }
+  void PrefetchReplyState() const override;
 
   bool CanCreateCall() { return call_count_ < kMaxCallCount && !scheduler_.pool().IsFull(); }
   bool IsRouteStale(const Call& call) const {

@@ -19,6 +19,8 @@ class HedgeBudget {
 
   void Withdraw(float cost) { tokens_ = std::max(tokens_ - cost, -kCapacity); }
 
+  void Refund() { tokens_ = std::max(tokens_, 1.0F); }
+
   void OnAttemptAnswered(float cost, TimePoint now) {
     AdvanceTime(now);
     tokens_ = std::min(tokens_ + cost * kRatio, kCapacity);

@@ -401,6 +401,22 @@ void Router::ApplyFeed(const Reply& reply) {
   ScheduleHoldExpiry();
 }
 
+bool Router::ApplyLocationNotice(const Reply& notice) {
+  pb::RouteUpdate update;
+  if (!update.ParseFromArray(notice.routes.data(), static_cast<int>(notice.routes.size())) ||
+      update.groups().empty() || update.has_map_conflict()) {
+    return false;
+  }
+  const pb::GroupLocation& location = update.groups(0);
+  ShardChannel* const channel = FindChannel(location.group());
+  const RequiredEntry entry{location.recorded_term(), location.recorded_index()};
+  if (channel == nullptr || entry <= channel->required_entry) return false;
+  const Address previous_leader = channel->replicas.GetLeader();
+  ApplyLocations(update, channel->shard);
+  channel->required_entry = entry;  // Even if the node's map lags behind the client's.
+  return channel->replicas.GetLeader() != previous_leader;
+}
+
 bool Router::ApplyReply(Call& call, const Reply& reply) {
   pb::RouteUpdate update;
   if (!update.ParseFromArray(reply.routes.data(), static_cast<int>(reply.routes.size()))) {

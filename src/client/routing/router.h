@@ -57,6 +57,9 @@ class Router {
   // Learns from a reply to `call`. Returns true if it named the leader of the call's shard.
   bool ApplyReply(Call& call, const Reply& reply);
 
+  // For kLocationNoticeId. Returns true if the shard has another leader than the client knew.
+  bool ApplyLocationNotice(const Reply& notice);
+
   // Learns the route changes that came with any reply.
   void ApplyFeed(const Reply& reply);
 

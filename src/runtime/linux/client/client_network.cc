@@ -410,7 +410,16 @@ class LinuxClientTransport final : public ClientTransport,
     }
   }
 
-  void PrefetchReplyState() const override { PrefetchLine(handler_); }
+  bool AwaitsReplies() const override { return handler_ == nullptr || handler_->AwaitsReplies(); }
+
+  void PrefetchHandler() const override {
+    PrefetchState();
+    PrefetchBytes(handler_, 2 * kCacheLineBytes);
+  }
+
+  void PrefetchReplyState() const override {
+    if (handler_ != nullptr) handler_->PrefetchReplyState();
+  }
 
   void OnRefused(const Address& node) override {
     if (handler_ != nullptr) handler_->OnUnreachable(node);

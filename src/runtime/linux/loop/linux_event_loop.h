@@ -25,8 +25,11 @@ class LinuxEventLoop : public EventLoop {
    public:
     virtual ~Watcher() = default;
 
-    // `events` is a level-triggered mask of EPOLLIN, EPOLLOUT, EPOLLERR and EPOLLHUP.
+    // `events` is a mask of EPOLLIN, EPOLLOUT, EPOLLERR and EPOLLHUP.
     virtual void OnReady(uint32_t events) = 0;
+
+    // Runs for all ready watchers before the first OnReady, so that their cache misses overlap.
+    virtual void PrefetchState() const {}
   };
 
   class Flusher {
