@@ -34,8 +34,20 @@ Two later changes, each by itself. The real runs are single ones, with real-time
 
 We also gave bypassing writes half of the log's admissions, and removed that again: their p99 was 281 and 522 ms with it, and 329 without. The trace showed 3 ms in that queue.
 
+## Writes at the log
+
+That removal was premature. The log's queues take turns by directory, so a flood into 200 directories leaves another team a turn in 200, and its writes are refused. Bypassing writes now skip those queues, while the log holds less than 1.25 windows.
+
+| Victim's write p99 in ms | Quiet | Before | After |
+| --- | --- | --- | --- |
+| Simulated, 800,000 creates/s, syncs of 1 ms | 3.9 | 727 | 18 |
+| The same, syncs of 4 ms | 11 | 821 | 30 |
+| One real node, 130,000 creates/s, on a busy host and without real-time priority | 5 to 6 | 56; 93 | 77; 151 |
+
+The real runs show no gain. That node lacked CPU time, and its writes waited 0.5 to 19 ms for the log on average.
+
 ## What stays open
 
-- Beside a flood of creates, another team's write p99 is still 53 ms, against 6. Its median of 18 ms is about the latency of the full log.
+- Beside a flood of creates, another team's writes still wait for the full log: at least 64 KiB, or about 1,000 writes.
 - Once relays spread a flood, the other team's lookups take the relays too. The simulated p99 was then 2.3 ms for both teams, against 1.3.
 - A flood from many credentials, none with a quarter of it, is not detected. Requests over TCP have no bypass.

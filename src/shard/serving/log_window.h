@@ -20,6 +20,8 @@ class LogWindow {
   explicit LogWindow(const EventLoop& loop) : loop_(loop) {}
 
   bool IsFull() const { return GetUnappliedBytes() >= current_limit_bytes_; }
+  // For the writes that overtake a flood, which keeps the window full.
+  bool HasReserve() const { return GetUnappliedBytes() < limit_bytes_ + limit_bytes_ / 4; }
 
   void OnProposed(uint64_t bytes) {
     if (sample_end_offset_ == kNoSample) StartSample(bytes);

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/open_loop_load.h"
 
@@ -26,13 +27,14 @@ class CredentialFairnessTest : public testing::Test {
   }
 
   // Returns the summary of the last 300 of 500 ms, in which `run_step` is called every kStep.
-  OpenLoopLoad::Summary MeasureVictim(absl::FunctionRef<void()> run_step) {
+  OpenLoopLoad::Summary MeasureVictim(
+      absl::FunctionRef<void()> run_step,
+      const OpenLoopLoad::RequestStarter& start_request = CreateLookupStarter("/victim/file")) {
     OpenLoopLoad victim(test_, 20, /*uses_tcp=*/false, "victim");
-    const OpenLoopLoad::RequestStarter look_up = CreateLookupStarter("/victim/file");
     const TimePoint start_time = test_.simulator().Now();
     while (test_.simulator().Now() < start_time + 500ms) {
       run_step();
-      victim.OfferRequests(look_up, kVictimRate, kStep);
+      victim.OfferRequests(start_request, kVictimRate, kStep);
     }
     return victim.Summarize(start_time + 200ms);
   }
@@ -54,6 +56,35 @@ TEST_F(CredentialFairnessTest, FloodOfLookupsAtMostDoublesTheP99OfAnotherCredent
   ASSERT_GT(flooding.p99_ms, 10 * quiet.p99_ms);
   EXPECT_EQ(busy.failed_count + flooding.failed_count, 0U);
   EXPECT_LT(busy.p99_ms, 2 * quiet.p99_ms);
+}
+
+// The flood fills both the socket and the log, and has a queue for each of its directories.
+TEST_F(CredentialFairnessTest, WritesOfAnotherCredentialOvertakeAFloodAtTheLog) {
+  constexpr size_t kDirectoryCount = 200;
+  for (size_t index = 0; index < kDirectoryCount; ++index)
+    test_.Mkdir(fmt::format("/flood/{}", index));
+  for (size_t index = 0; index < test_.cluster().GetNodeCount(); ++index) {
+    test_.cluster().GetMachine(index).GetDisk().GetConditions() = {.min_latency = 1ms,
+                                                                   .max_latency = 1ms};
+  }
+  size_t file_count = 0;
+  const auto create_in = [&](const std::string& directory, AsyncClient& client, const auto& done) {
+    client.Create(fmt::format("{}/{}", directory, ++file_count), {},
+                  [done](const auto& entry) { done(entry.ok()); });
+  };
+  const OpenLoopLoad::RequestStarter create_victim_file = std::bind_front(create_in, "/victim");
+  const OpenLoopLoad::RequestStarter create_flood_file = [&](auto& client, const auto& done) {
+    create_in(fmt::format("/flood/{}", file_count % kDirectoryCount), client, done);
+  };
+  const OpenLoopLoad::Summary quiet = MeasureVictim([] {}, create_victim_file);
+  OpenLoopLoad flood(test_, 2000, /*uses_tcp=*/false, "flood");
+  const OpenLoopLoad::Summary busy = MeasureVictim(
+      [&] { flood.OfferRequests(create_flood_file, 800'000, kStep); }, create_victim_file);
+  fmt::print("p99 in ms: {} quiet, {} beside the flood\n", quiet.p99_ms, busy.p99_ms);
+  EXPECT_EQ(busy.failed_count, 0U);
+  EXPECT_LT(busy.p99_ms, 10 * quiet.p99_ms);
+  // A known issue: they still wait for the flood's writes that are in the log.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(busy.p99_ms, 2 * quiet.p99_ms), "p99_ms");
 }
 
 }  // namespace
