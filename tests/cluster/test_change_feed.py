@@ -4,7 +4,6 @@ import asyncio
 import json
 import os
 import random
-import signal
 import subprocess
 import threading
 
@@ -138,19 +137,24 @@ def test_asyncio_reader_waits_for_a_change(cluster, client, directory):
         ("create", f"{directory}/f", None)]
 
 
-def test_follow_ends_with_a_cursor_at_a_signal(cluster, client, directory):
+def test_follow_ends_with_a_cursor_at_a_signal(cluster, client, directory, tmp_path):
     cursor = cluster.run("changes", "cursor").stdout.strip()
-    process = subprocess.Popen([get_program_path("ridgeway"), "--config", cluster.config_path,
-                                "changes", "read", "--follow", "--cursor", cursor],
-                               stdout=subprocess.PIPE, text=True)
-    with process:
+    output_path = tmp_path / "changes.jsonl"
+    with output_path.open("wb") as output:
+        process = subprocess.Popen([get_program_path("ridgeway"), "--config", cluster.config_path,
+                                    "changes", "read", "--follow", "--cursor", cursor],
+                                   stdout=output)
+    try:
         client.create(f"{directory}/f", size=3)
-        change = next(line for line in map(json.loads, process.stdout) if "kind" in line)
-        process.send_signal(signal.SIGINT)
-        cursor = json.loads(process.stdout.readlines()[-1])["cursor"]
-    assert process.returncode == 0
-    assert (change["kind"], change["entry"]["size"]) == ("create", 3)
-    assert client.read_changes(cursor, timeout=0).changes == []
+        wait_until(lambda: '"kind"' in output_path.read_text(), "the line of the create")
+        process.terminate()  # A background job inherits SIGINT as ignored.
+        assert process.wait(timeout=60) == 0
+    finally:
+        process.kill()
+    lines = [json.loads(line) for line in output_path.read_text().splitlines()]
+    assert [(line["kind"], line["entry"]["size"]) for line in lines if "kind" in line] == [
+        ("create", 3)]
+    assert client.read_changes(lines[-1]["cursor"], timeout=0).changes == []
 
 
 def run_random_writes(cluster, seed, should_stop, write_counts):
