@@ -65,7 +65,7 @@ With the feed off, a write passes four more branches. Nothing was measured with 
 
 ## What the simulation found
 
-The combination feature replays from up to three cuts, and checks each change against the replayed state. It found no wrong order.
+The combination feature replays from up to three cuts, and checks each change against the replayed state. It found no wrong order. Without either rule of the merge, five of its first six seeds failed, at which the run stops.
 
 - It did not find that a rename between shards can mark the moved file as shared, at the destination and after the decision. The author of clones noticed that. The destination now records an update.
 - Its first failures were its own: it expected no expiry while a recovery was still running, and while its last repairs reached the other shards.

@@ -81,6 +81,8 @@ The low priority of the thread alone did not protect the loops. An idle `du` and
 
 - A slow reader of the output blocked the loop that sends the keep-alives, so `export | less` would have lost its cut after a minute. A second thread runs that loop meanwhile.
 - The retry of a cut asked for the feature version again. The client's cache answered inside the call, under the driver's mutex, and the command hung. One combination seed of 40 found it.
+- A pin skipped each suspected shard, as a rename does. With slow disks the coordinator suspects its own shard, which alone names the subtree's directories. So a cut without that shard counted as complete, and `find` aborted.
+  A combination seed found it. The round that verifies the pins had the same gap, by reading and without a test. Both now refuse, and the command retries.
 - A test killed and restarted the only node to make an export fail. The export succeeded: the replay of the log pins the same cut again.
 
 ## What it costs

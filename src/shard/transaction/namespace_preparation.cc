@@ -241,7 +241,11 @@ void NamespacePreparation::StartRound(Subtree& subtree, Round round) {
   std::vector<ShardId> skipped_shards(subtree.intent.skipped_shards().begin(),
                                       subtree.intent.skipped_shards().end());
   for (const ShardId shard : monitor_.suspected_shards()) {
-    if (!PinsAllShards(subtree.intent)) {
+    // Only the coordinator names the directories of a subtree's cut, and each pin must be verified.
+    const bool is_needed = PinsAllShards(subtree.intent) ||
+                           (IsSubtreePin(subtree.intent) &&
+                            (shard == context_.state.shard() || participants().contains(shard)));
+    if (!is_needed) {
       skipped_shards.push_back(shard);
     } else if (std::ranges::count(skipped_shards, shard) == 0) {
       return Refuse();

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
+#include "client/control.h"
 #include "shard/load/fragment_planner.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -218,6 +219,24 @@ TEST_F(TransactionProgressTest, SplitDirectoryIsRenamedWithSlowDisks) {
   SetDiskLatency(230ms);
   test_.ReplaceClient(20s);
   EXPECT_EQ(test_.Wait(test_.StartRename("/project/b", "/project/a/b")), kOk);
+  SetDiskLatency(1ms);
+}
+
+// The first prepare times out, so the coordinator suspects its own shard.
+TEST_F(TransactionProgressTest, CutOfASubtreeHasItsCoordinatorWithSlowDisks) {
+  SetDiskLatency(300ms);
+  pb::ControlRequest request;
+  request.mutable_begin_scan()->set_subtree_path("/project/a");
+  const Future scan = test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
+    SendControlRequest(client, request, 30s, [done](const Result<pb::ControlReply>& reply) {
+      if (reply.ok()) {
+        const auto get_shard = [](const auto& shard) { return shard.location().group(); };
+        EXPECT_EQ(std::ranges::count(reply->begin_scan().shards(), 2U, get_shard), 1);
+      }
+      done(reply.code());
+    });
+  });
+  EXPECT_EQ(test_.Wait(scan), kOk);
   SetDiskLatency(1ms);
 }
 
