@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/check.h"
 #include "base/errors.h"
@@ -21,7 +20,22 @@ namespace ridgeway {
 namespace {
 
 // With the flag, 16 bytes in the table. A pair of a Location and a flag would take 24.
-using LocationKey = std::array<uint32_t, 3>;
+struct LocationKey {
+  uint32_t server = 0;
+  uint32_t object_high = 0;
+  uint32_t object_low = 0;
+
+  uint64_t GetObject() const { return uint64_t{object_high} << 32 | object_low; }
+  bool operator==(const LocationKey&) const = default;
+
+  template <typename State>
+  friend State AbslHashValue(State state, const LocationKey& key) {
+    return State::combine(std::move(state), key.GetObject(), key.server);
+  }
+};
+
+// Each location of the namespace costs a cache miss in the table. Those of one group overlap.
+constexpr size_t kLookupGroupSize = 32;
 
 LocationKey MakeKey(const Location& location) {
   return {location.server, static_cast<uint32_t>(location.object >> 32),
@@ -72,20 +86,29 @@ class SweepRound {
     LocationFilter filter(is_garbage_.size());
     if (!filter.bytes().empty()) {
       for (const auto& [key, is_garbage] : is_garbage_)
-        filter.AddLocation({key[0], uint64_t{key[1]} << 32 | key[2]});
+        filter.AddLocation({key.server, key.GetObject()});
     }
+    std::vector<LocationKey> owned_keys;
+    const auto clear_flags = [&] {
+      for (const LocationKey& key : owned_keys) is_garbage_.prefetch(key);
+      for (const LocationKey& key : owned_keys) {
+        const auto candidate = is_garbage_.find(key);
+        if (candidate != is_garbage_.end()) candidate->second = false;
+      }
+      owned_keys.clear();
+    };
     const auto visit_owner = [&](std::string_view directory, std::string_view,
                                  std::span<const Location> locations, bool is_marked) {
       if (IsBugInjected("sweep_ignores_trash") && IsTrashPath(directory)) return Status();
       if (IsBugInjected("sweep_ignores_unmarked_files") && !is_marked) return Status();
-      for (const Location& location : locations) {
-        const auto candidate = is_garbage_.find(MakeKey(location));
-        if (candidate != is_garbage_.end()) candidate->second = false;
-      }
+      std::ranges::transform(locations, std::back_inserter(owned_keys), MakeKey);
+      if (owned_keys.size() >= kLookupGroupSize) clear_flags();
       return Status();
     };
-    return RetryIfReplicasMove(session_,
-                               [&] { return WalkOwners(session_, visit_owner, filter.bytes()); });
+    Status status = RetryIfReplicasMove(
+        session_, [&] { return WalkOwners(session_, visit_owner, filter.bytes()); });
+    clear_flags();
+    return status;
   }
 
   Status RemoveCandidates(uint64_t& queued_count) {
