@@ -85,7 +85,7 @@ class TreeCloner : public std::enable_shared_from_this<TreeCloner> {
   };
 
   template <typename Outcome>
-  std::function<void(Outcome)> Bind(void (TreeCloner::*handler)(Outcome)) {
+  std::function<void(Outcome)> Bind(void (TreeCloner::*handler)(const Outcome&)) {
     return std::bind_front(handler, shared_from_this());
   }
 
@@ -93,8 +93,8 @@ class TreeCloner : public std::enable_shared_from_this<TreeCloner> {
   template <typename Handler>
   auto TrackCall(Handler handler) {
     ++pending_call_count_;
-    return [self = shared_from_this(), handler = std::move(handler)](auto outcome) mutable {
-      if (self->error_.ok()) self->error_ = handler(std::move(outcome));
+    return [self = shared_from_this(), handler = std::move(handler)](auto&& outcome) mutable {
+      if (self->error_.ok()) self->error_ = handler(outcome);
       if (--self->pending_call_count_ > 0) return;
       self->error_.ok() ? (*self.*self->next_step_)() : self->RemoveStagingAndFail(self->error_);
     };
@@ -111,20 +111,20 @@ class TreeCloner : public std::enable_shared_from_this<TreeCloner> {
     });
   }
 
-  void HandleInitialSeal(Result<std::optional<uint64_t>> seal_id) {
+  void HandleInitialSeal(const Result<std::optional<uint64_t>>& seal_id) {
     if (!seal_id.ok()) return Fail(seal_id.status());
     if (!*seal_id) return Fail(MakeArgumentError("the source is not sealed; seal it first"));
     seal_id_ = **seal_id;
     client_.Lookup(source_ + "/", {}, Bind(&TreeCloner::HandleSource));
   }
 
-  void HandleSource(Result<Entry> root) {
+  void HandleSource(const Result<Entry>& root) {
     if (!root.ok()) return Fail(root.status());
-    root_ = *std::move(root);
+    root_ = *root;
     client_.Lookup(destination_, {}, Bind(&TreeCloner::HandleDestination));
   }
 
-  void HandleDestination(Result<Entry> entry) {
+  void HandleDestination(const Result<Entry>& entry) {
     if (entry.ok()) return Fail(Status(ErrorCode::kExists, "the destination exists"));
     if (entry.code() != ErrorCode::kNotFound) return Fail(entry.status());
     const std::string prefix =
@@ -174,7 +174,7 @@ class TreeCloner : public std::enable_shared_from_this<TreeCloner> {
   void ReadChunk() {
     is_reader_paused_ = pending_chunk_count_ == kMaxPendingChunkCount;
     if (is_reader_paused_) return;
-    ReadPage(*scan_, TrackCall([this](Result<EntryPage> page) {
+    ReadPage(*scan_, TrackCall([this](Result<EntryPage>& page) {
       if (!page.ok()) return page.status();
       has_read_all_ = page->empty();
       for (NamedEntry& item : *page) {
@@ -247,10 +247,9 @@ class TreeCloner : public std::enable_shared_from_this<TreeCloner> {
 
   // Calls `on_success` with the results if all items have succeeded.
   template <typename Callback>
-  void RunBatch(Batch batch, Callback on_success) {
+  void RunBatch(Batch batch, const Callback& on_success) {
     batch.is_fatal = [](ErrorCode code) { return code != ErrorCode::kOk; };
-    StartBatch(client_.core(), std::move(batch),
-               TrackCall([on_success](std::vector<Result<Entry>> results) {
+    StartBatch(client_.core(), std::move(batch), TrackCall([on_success](auto& results) {
                  for (const Result<Entry>& result : results) {
                    if (!result.ok()) return result.status();
                  }
@@ -280,7 +279,7 @@ class TreeCloner : public std::enable_shared_from_this<TreeCloner> {
 
   void CheckSource() { client_.GetSeal(source_, Bind(&TreeCloner::HandleFinalSeal)); }
 
-  void HandleFinalSeal(Result<std::optional<uint64_t>> seal_id) {
+  void HandleFinalSeal(const Result<std::optional<uint64_t>>& seal_id) {
     if (!seal_id.ok()) return RemoveStagingAndFail(seal_id.status());
     if ((*seal_id != seal_id_ || !comparisons_[0].digest.Equals(comparisons_[1].digest)) &&
         !IsBugInjected("clone_skips_comparison")) {
@@ -292,7 +291,7 @@ class TreeCloner : public std::enable_shared_from_this<TreeCloner> {
     client_.Rename(staging_, destination_, {}, Bind(&TreeCloner::HandleRename));
   }
 
-  void HandleRename(Result<std::optional<Entry>> replaced) {
+  void HandleRename(const Result<std::optional<Entry>>& replaced) {
     if (replaced.ok()) return done_(comparisons_[1].digest.usage());
     may_be_published_ = true;
     RemoveStagingAndFail(replaced.status());

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
+#include "cli/garbage/sweep.h"
 #include "simulation/combinations/combination_run.h"
 #include "simulation/combinations/world.h"
 
@@ -14,6 +15,10 @@ void RunSuccessfully(World& world, Actor& actor, const std::string& command_line
   if (!command.has_succeeded()) world.Fail("{}: {}", command_line, command.errors);
 }
 
+void DeleteFile(World& world, Actor& actor, const std::string& path) {
+  World::AwaitCall(actor, [&](const auto& done) { world.clients().Delete(path, done); });
+}
+
 TEST(CombinationRegressionTest, RestoreOntoAnotherFileLeaksNoObject) {
   const auto script = [](World& world, Actor& actor) {
     const auto replace_file = [&](const auto& done) {
@@ -23,7 +28,7 @@ TEST(CombinationRegressionTest, RestoreOntoAnotherFileLeaksNoObject) {
     RunSuccessfully(world, actor, "garbage enable --delay 3600");
     World::AwaitCall(actor, replace_file);
     RunSuccessfully(world, actor, "backup " + backup);
-    World::AwaitCall(actor, [&](const auto& done) { world.clients().Delete("/file", done); });
+    DeleteFile(world, actor, "/file");
     // The restore suspends the delivery after it has found the path free.
     world.StartActor([&](Actor& writer) {
       while (world.observer().shards().at(kFirstShard).garbage.suspensions().empty() &&
@@ -34,6 +39,58 @@ TEST(CombinationRegressionTest, RestoreOntoAnotherFileLeaksNoObject) {
     });
     EXPECT_TRUE(world.RunCommand(actor, "restore --merge --threads 1 " + backup)
                     .HasError("already exists with size"));
+  };
+  EXPECT_EQ(RunCombination(1, {.required_features = {"garbage"}, .script = script}).failure, "");
+}
+
+// A random sweep is rarely slower than a whole restore.
+TEST(CombinationRegressionTest, SweepFailsIfARestoreFollowsItsCut) {
+  const auto script = [](World& world, Actor& actor) {
+    const std::string backup = world.CreateFileName();
+    RunSuccessfully(world, actor, "garbage enable --delay 3600");
+    RunSuccessfully(world, actor, "admin balancer off");
+    RunSuccessfully(world, actor, "mkdir /second");
+    RunSuccessfully(world, actor, "admin migrate /second --to 2");
+    RunSuccessfully(world, actor, "create /file --shared --location 1:1");
+    RunSuccessfully(world, actor, "create /second/file --shared --location 1:2");
+    RunSuccessfully(world, actor, "backup " + backup);
+    DeleteFile(world, actor, "/file");
+    DeleteFile(world, actor, "/second/file");
+
+    std::optional<Status> sweep_status;
+    const Actor& sweeper = world.StartActor([&](Actor&) {
+      Session session({.config_path = "client.toml", .timeout = 30s});
+      sweep_status = SweepCandidates(session).status();
+    });
+    const auto& shards = world.observer().shards();
+    while (shards.at(kFirstShard).candidate_count > 0 && !sweep_status) actor.Sleep(10us);
+    Machine& machine = *world.simulator().FindMachine(sweeper.address());
+    machine.Pause();
+    RunSuccessfully(world, actor, "restore --threads 1 --path /second/file " + backup);
+    machine.Resume();
+    while (!sweep_status) actor.Sleep(10ms);
+    EXPECT_EQ(sweep_status->code(), ErrorCode::kVersionMismatch) << sweep_status->ToString();
+    RunSuccessfully(world, actor, "garbage sweep");
+  };
+  EXPECT_EQ(RunCombination(1, {.required_features = {"garbage"}, .script = script}).failure, "");
+}
+
+TEST(CombinationRegressionTest, SweepInSeveralRoundsKeepsEachOwnedObject) {
+  const auto script = [](World& world, Actor& actor) {
+    RunSuccessfully(world, actor, "garbage enable --delay 0");
+    RunSuccessfully(world, actor, "admin balancer off");
+    RunSuccessfully(world, actor, "create /owner --shared --location 1:2");
+    for (ShardId shard = kFirstShard; shard <= 3; ++shard) {
+      RunSuccessfully(world, actor, fmt::format("mkdir /{}", shard));
+      RunSuccessfully(world, actor, fmt::format("admin migrate /{0} --to {0}", shard));
+      RunSuccessfully(world, actor, fmt::format("create /{0}/f --shared --location 1:{0}", shard));
+      DeleteFile(world, actor, fmt::format("/{}/f", shard));
+    }
+    Session session({.config_path = "client.toml", .timeout = 30s});
+    const Result<SweepSummary> summary = SweepCandidates(session, /*max_round_candidate_count=*/1);
+    ASSERT_TRUE(summary.ok()) << summary.status().ToString();
+    EXPECT_EQ(summary->candidate_count, 3U);
+    EXPECT_EQ(summary->queued_count, 2U);
   };
   EXPECT_EQ(RunCombination(1, {.required_features = {"garbage"}, .script = script}).failure, "");
 }
