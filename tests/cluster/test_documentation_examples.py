@@ -175,6 +175,18 @@ def test_import_of_a_file_system(cluster, tmp_path):
         assert (entry["mode"], entry["uid"]) == (attributes.st_mode & 0o7777, attributes.st_uid)
 
 
+def test_import_of_a_file_system_shares_hard_links(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    for name in ("single", "first"):
+        (tmp_path / name).write_text("data")
+    (tmp_path / "second").hardlink_to(tmp_path / "first")
+    script, = Page("docs/command-line.md").get_code("bash", "Importing an existing file system")
+    run_shell([f"SOURCE={tmp_path}\n{script}"], cluster)
+    assert {path for path, entry in cluster.export_entries().items() if entry.get("is_shared")} == {
+        "/imported/first", "/imported/second"}
+    cluster.run("garbage", "enable")
+
+
 def test_catch_up_deletes_nothing_after_a_failed_import(create_cluster, tmp_path):
     cluster = create_cluster(node_count=1)
     (tmp_path / "output").touch()
