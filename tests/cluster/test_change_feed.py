@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import random
+import signal
 import subprocess
 import threading
 
@@ -100,6 +101,28 @@ def test_mark_that_a_rename_inherits_is_reported(cluster, client, directory, is_
     entry = client.lookup(destination)
     changes, _ = read_remaining_changes(client, cursor)
     assert entry.is_shared and changes[-1].entry == entry
+
+
+@pytest.mark.parametrize("options", [[], ["--parts"]])
+def test_backup_prints_and_stores_its_cursor(cluster, client, directory, tmp_path, options):
+    cursor = cluster.run_json("backup", tmp_path / "backup", *options)["change_cursor"]
+    assert cluster.run("changes", "cursor", "--backup", tmp_path / "backup").stdout == cursor + "\n"
+    client.create(f"{directory}/f")
+    assert summarize_changes(read_remaining_changes(client, cursor)[0]) == [
+        ("create", f"{directory}/f", None)]
+
+
+def test_reader_continues_beside_a_paused_node(create_cluster):
+    cluster = create_cluster()
+    cluster.run("changes", "enable")
+    client = ridgeway.Client(cluster.config_path, timeout=60)
+    cursor = client.read_changes(client.get_change_cursor(), timeout=0.05).cursor
+    status = cluster.get_status()
+    leader = status["shards"][0]["leader"]
+    (pid,) = (node["pid"] for node in status["nodes"] if node["id"] == leader)
+    os.kill(pid, signal.SIGSTOP)
+    client.create("/f")
+    assert summarize_changes(read_remaining_changes(client, cursor)[0]) == [("create", "/f", None)]
 
 
 def test_path_limit_and_repeated_cursor(client, directory):

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "base/path.h"
@@ -32,6 +33,7 @@ struct EntryCounts {
 struct BackupSummary {
   EntryCounts counts;
   uint64_t size_bytes = 0;
+  std::string change_cursor;  // May be empty.
 };
 
 }  // namespace ridgeway

@@ -40,16 +40,19 @@ struct BackupArguments {
 };
 
 Status PrintSummary(const Session& session, std::string_view verb, const EntryCounts& counts,
-                    uint64_t size_bytes, double elapsed_s) {
+                    uint64_t size_bytes, double elapsed_s, std::string_view change_cursor = {}) {
+  const std::string cursor_json =
+      change_cursor.empty() ? "" : fmt::format(R"(, "change_cursor": "{}")", change_cursor);
   const std::string trash_text =
       counts.trash_file_count == 0
           ? ""
           : fmt::format(", and {} files in the trash", counts.trash_file_count);
   return session.PrintResult(
       fmt::format(R"({{"entry_count": {}, "file_count": {}, "directory_count": {}, )"
-                  R"("trash_file_count": {}, "size_bytes": {}, "elapsed_s": {:.3f}}})",
+                  R"("trash_file_count": {}, "size_bytes": {}, "elapsed_s": {:.3f}{}}})",
                   counts.file_count + counts.directory_count, counts.file_count,
-                  counts.directory_count, counts.trash_file_count, size_bytes, elapsed_s),
+                  counts.directory_count, counts.trash_file_count, size_bytes, elapsed_s,
+                  cursor_json),
       fmt::format("{} {} files and {} directories{} ({}) in {:.1f} s\n", verb, counts.file_count,
                   counts.directory_count, trash_text, FormatByteCount(size_bytes), elapsed_s));
 }
@@ -148,7 +151,7 @@ Result<BackupSummary> WriteBackupFile(Session& session, const BackupArguments& a
       }));
   cut.reset();
   RIDGEWAY_RETURN_IF_ERROR(writer->Publish());
-  return BackupSummary{counts, writer->size_bytes()};
+  return BackupSummary{counts, writer->size_bytes(), metadata.change_cursor()};
 }
 
 Result<BackupSummary> WriteBackupParts(Session& session, const BackupArguments& arguments) {
@@ -163,7 +166,9 @@ Result<BackupSummary> WriteBackupParts(Session& session, const BackupArguments& 
   RIDGEWAY_ASSIGN_OR_RETURN(directory, BackupDirectory::Create(arguments.file_path));
   pb::BackupMetadata metadata;
   RIDGEWAY_ASSIGN_OR_RETURN(cut, BeginBackup(session, arguments, directory->manifest(), metadata));
-  return directory->WriteParts(config, *cut, thread_count);
+  Result<BackupSummary> summary = directory->WriteParts(config, *cut, thread_count);
+  if (summary.ok()) summary->change_cursor = metadata.change_cursor();
+  return summary;
 }
 
 Status RunBackup(Session& session, const BackupArguments& arguments) {
@@ -186,7 +191,8 @@ Status RunBackup(Session& session, const BackupArguments& arguments) {
         summary->counts.long_path_count, kMaxScanPathBytes));
   }
   return PrintSummary(session, arguments.joins ? "contributed" : "backed up", summary->counts,
-                      summary->size_bytes, ToSeconds(GetEnvironment().Now() - start_time));
+                      summary->size_bytes, ToSeconds(GetEnvironment().Now() - start_time),
+                      summary->change_cursor);
 }
 
 Status ParseStep(const std::string& text, RestoreStep& step) {

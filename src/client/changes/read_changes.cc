@@ -46,7 +46,7 @@ Result<ChangeReader*> FindOrCreateReader(ClientCore& core, std::string_view curs
 }  // namespace
 
 void AsyncClient::GetChangeCursor(ResultCallback<std::string> done) {
-  auto on_reply = [done](const Result<pb::ControlReply>& reply) {
+  auto on_reply = [done = std::move(done)](const Result<pb::ControlReply>& reply) {
     if (!reply.ok()) return done(AddContext("get_change_cursor", reply.status()));
     done(FormatChangeCursor(reply->change_cursor()));
   };
