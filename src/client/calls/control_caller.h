@@ -72,7 +72,7 @@ class ControlCaller {
   void FailRequests(const Status& error);
   bool FailAbandonedRequests();  // Returns true if there is one.
   bool HasRequests() const { return !requests_.empty(); }
-  void PrefetchRequests() const { PrefetchBytes(&requests_, sizeof(requests_)); }
+  void PrefetchRequests() const { PrefetchBytes(&requests_, kCacheLineBytes); }
   bool IsRequestActive(uint64_t request_id) const;
 
   // Retries the requests that are in flight to `node` elsewhere. Returns true if so many nodes have

@@ -51,7 +51,7 @@ class ReaderFailoverTest : public ClusterFixture {
       ++count;
     }
     ASSERT_GE(count, 2);
-    simulator_.RunFor(3s);
+    simulator_.RunFor(20s);  // Until replies no longer report the unresponsive leaders.
   }
 };
 
@@ -60,13 +60,13 @@ TEST_P(ReaderFailoverTest, EachLostLeaderCostsOneHedge) {
   EXPECT_LT(LookUpFiles(/*interval=*/1ms) / 1ms, 60);
 }
 
-// The client's suspicion of a node ends between two lookups of a shard.
+// An idle client would learn the location from its hedge through a relay, so this one is not idle.
 TEST_P(ReaderFailoverTest, SlowReaderNeverReturnsToALostLeader) {
   PowerOffThreeNodes();
-  LookUpFiles(/*interval=*/1s);
-  const uint64_t timeout_count = client_->GetStatistics().timeout_count;
-  LookUpFiles(/*interval=*/1s);
-  EXPECT_EQ(client_->GetStatistics().timeout_count, timeout_count);
+  LookUpFiles(/*interval=*/200ms);
+  const uint64_t attempt_count = client_->GetStatistics().attempt_count;
+  LookUpFiles(/*interval=*/200ms);
+  EXPECT_EQ(client_->GetStatistics().attempt_count - attempt_count, uint64_t{kFileCount});
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReaderFailoverTest, GetTestSeeds());
