@@ -35,6 +35,9 @@ The plan refused sharing while the queue is off, unless a new setting allowed it
 the queue off `delete` and `rename` return no locations of a shared file. So a program that follows the manual of 0.2.0 frees nothing that is shared, even with the new library. The leader refuses the removals of a client of 0.2.0.
 That check is not at apply, because a logged write has no client version, and a flag in the batch header would split the batches of mixed clients. It misses the destination of a rename on another shard, whose result has no locations.
 
+The `restore` of 0.2.0 ends its suspension before its first create if the queue has none of its locations, and knows no candidates. A concurrent sweep could then free restored data. So a shard with candidates refuses a restore's
+suspension that has no fence.
+
 A rename onto a shared file subtracts the locations that the new file keeps, so an unmarked file could take one over. The plan had missed that. Such a file now inherits the mark.
 
 ## Restores, recoveries and `garbage enable`

@@ -9,8 +9,9 @@ def test_old_clients_cannot_free_shared_data(tmp_path):
     with (run_previous_cluster(tmp_path / "cluster") as cluster,
           start_client(cluster, PREVIOUS) as old_client,
           start_client(cluster, CURRENT) as new_client):
-        cluster.run("garbage", "enable", "--delay", 0)
+        cluster.run("garbage", "enable", "--delay", 3600)
         cluster.run("import", "-", stdin=b"path,locations\n/v1/a,7:1\n/v1/b,7:2\n")
+        cluster.run("backup", tmp_path / "backup")
         assert "needs feature version 6" in evaluate(new_client, "client.clone_tree('/v1', '/v2')")
         assert cluster.run_json("garbage", "sweep")["candidate_count"] == 0
         cluster.restart_nodes(cluster.get_node_numbers(), CURRENT)
@@ -28,5 +29,13 @@ def test_old_clients_cannot_free_shared_data(tmp_path):
         assert evaluate(old_client, "client.lookup('/v2/c').locations[0].object") == "2"
         assert evaluate(old_client, "client.remove_tree('/v2', permanent=True)") == "None"
         assert cluster.run_json("garbage", "sweep") == {"candidate_count": 2, "queued_count": 0}
-        assert evaluate(old_client, "client.read_garbage().locations") == "[]"
+
+        # It would create the files outside a suspension, where a sweep could miss them.
+        evaluate(new_client, "client.unseal_tree('/v1'), client.delete_many(['/v1/a', '/v1/b'])")
+        result = cluster.run("restore", "--merge", tmp_path / "backup", expected_status=1,
+                             program=PREVIOUS.get_program_path("ridgeway"))
+        assert "upgrade the command" in result.stderr
+        assert cluster.run_json("garbage", "status")["suspensions"] == []
+        cluster.run("restore", "--merge", tmp_path / "backup")
+        assert cluster.run_json("garbage", "sweep") == {"candidate_count": 2, "queued_count": 0}
         cluster.assert_equal_replicas()

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "cli/environment.h"
 #include "cli/wait.h"
 #include "protocol/garbage_messages.h"
 #include "shard/recovery/suspension.h"
@@ -199,9 +200,10 @@ Status ReplaceGarbageSettings(Session& session, const pb::GarbageSettings& setti
 }
 
 Status SuspendGarbageDelivery(Session& session, std::string_view reason,
-                              const std::set<ShardId>& skipped_shards, uint64_t fence_id) {
+                              const std::set<ShardId>& skipped_shards) {
   pb::GarbageRequest request;
-  request.set_fence_id(fence_id);
+  if (reason.starts_with(kRestorePrefix))
+    request.set_fence_id(GetEnvironment().GenerateRandom() | 1);
   request.mutable_command()->set_suspend(std::string(reason));
   request.mutable_command()->set_records_start(true);
   return SendUntilAnswered(session, request, skipped_shards).status();

@@ -51,9 +51,10 @@ QueueEnds GetEndsAtSuspension(const GarbageReplies& replies, std::string_view re
 // `settings` must have a higher version than the present ones. See StoreGarbageSettings.
 Status ReplaceGarbageSettings(Session& session, const pb::GarbageSettings& settings);
 
-// A shard delivers nothing while it has any reason. It keeps its reasons across restarts.
+// A shard delivers nothing while it has any reason. It keeps its reasons across restarts. The
+// suspension of a restore gets a new fence on each shard where it has none.
 Status SuspendGarbageDelivery(Session& session, std::string_view reason,
-                              const std::set<ShardId>& skipped_shards = {}, uint64_t fence_id = 0);
+                              const std::set<ShardId>& skipped_shards = {});
 Status ResumeGarbageDelivery(Session& session, std::string_view reason,
                              const std::set<ShardId>& skipped_shards = {});
 

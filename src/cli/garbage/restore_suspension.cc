@@ -87,8 +87,7 @@ Result<GarbageReplies> RestoreSuspension::Suspend() {
   renewal_time_ = GetEnvironment().Now();
   // The ends of the queues must include the trees that were removed earlier.
   if (own_starts_.empty()) RIDGEWAY_RETURN_IF_ERROR(WaitForQueueEnds(*session_).status());
-  RIDGEWAY_RETURN_IF_ERROR(
-      SuspendGarbageDelivery(*session_, reason_, {}, GetEnvironment().GenerateRandom() | 1));
+  RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(*session_, reason_));
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(*session_));
   fence_ids_.clear();
   for (const pb::GarbageReply& queue : queues) fence_ids_.insert(FindFenceId(queue, reason_));

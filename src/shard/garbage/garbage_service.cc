@@ -8,6 +8,7 @@
 #include "base/injected_bug.h"
 #include "protocol/garbage_messages.h"
 #include "shard/known_shards.h"
+#include "shard/recovery/suspension.h"
 
 namespace ridgeway {
 namespace {
@@ -111,6 +112,15 @@ void GarbageService::RunCommand(const pb::GarbageRequest& request, raft::CallCal
   const pb::GarbageCommand& command = request.command();
   if (const Status status = CheckCommand(command); !status.ok()) {
     return SendReply(MakeErrorReply(static_cast<uint32_t>(status.code()), status.message()),
+                     respond);
+  }
+  // The restore of release 0.2.0 has no fence. It ends its suspension before it creates files, so a
+  // sweep could free their locations.
+  if (command.suspend().starts_with(kRestorePrefix) && request.fence_id() == 0 &&
+      context_.state.name_space.store().candidate_queue().location_count() > 0) {
+    return SendReply(MakeErrorReply(static_cast<uint32_t>(ErrorCode::kPermissionDenied),
+                                    "shared files have released locations, which a restore of "
+                                    "release 0.2.0 cannot protect; upgrade the command"),
                      respond);
   }
   // No shard has a candidate below that version.
