@@ -79,7 +79,9 @@ pb::Transaction& BeginWithSourceIntent(ShardState& state, const Request& request
   *intent.mutable_transaction() = transaction.id();
   *intent.mutable_source() = state.executor.MakeSourceIntent(request);
   state.AddIntent(std::move(intent));
-  if (state.changes.is_enabled()) transaction.set_change(EncodeChange(state, request, origin));
+  // The rename of a missing source never commits, and the slot then has the entry of another write.
+  if (state.changes.is_enabled() && state.executor.source().exists)
+    transaction.set_change(EncodeChange(state, request, origin));
   return transaction;
 }
 

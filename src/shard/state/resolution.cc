@@ -127,6 +127,13 @@ void CommitIntent(ShardState& state, const pb::Intent& intent) {
   }
   if (intent.subtree().action() == pb::SubtreeIntent::RENAME) {
     RenamePartitions(name_space, intent.subtree().prefix(), intent.subtree().new_prefix());
+    // The trash keeps the restriction of the root's quota, but nothing updates it there.
+    if (IsTrashPath(intent.subtree().prefix()) &&
+        state.feature_version >= kQuotaCeilingFeatureVersion) {
+      name_space.partitions().VisitBelow(intent.subtree().new_prefix(), [](Partition& partition) {
+        if (partition.quota) SetRestriction(*partition.quota, "/", {});
+      });
+    }
     InheritRestrictions(name_space, intent.subtree().new_prefix(),
                         intent.subtree().inherited_restrictions());
   }

@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
 #include "cli/garbage/sweep.h"
 #include "simulation/combinations/combination_run.h"
 #include "simulation/combinations/world.h"
@@ -93,6 +95,31 @@ TEST(CombinationRegressionTest, SweepInSeveralRoundsKeepsEachOwnedObject) {
     EXPECT_EQ(summary->queued_count, 2U);
   };
   EXPECT_EQ(RunCombination(1, {.required_features = {"garbage"}, .script = script}).failure, "");
+}
+
+TEST(CombinationRegressionTest, RestoredTreeForgetsAClearedQuotaOfTheRoot) {
+  const auto script = [](World& world, Actor& actor) {
+    RunSuccessfully(world, actor, "admin balancer off");
+    RunSuccessfully(world, actor, "mkdir /tree");
+    RunSuccessfully(world, actor, "admin migrate /tree --to 2");
+    RunSuccessfully(world, actor, "quota set / --entries 1");
+    actor.Sleep(3s);
+    World::AwaitCall(actor, [&](const auto& done) {
+      world.clients().RemoveTree("/tree", /*is_permanent=*/false, done);
+    });
+    RunSuccessfully(world, actor, "quota clear /");
+    actor.Sleep(3s);
+    const std::string id =
+        nlohmann::json::parse(world.RunCommand(actor, "trash ls").output).at("id");
+    World::AwaitCall(actor, [&](const auto& done) {
+      world.clients().StartCall({"restore_trash", id, "/tree"}, done,
+                                [&](AsyncClient& client, const auto& callback) {
+                                  client.RestoreTrash(id, {}, callback);
+                                });
+    });
+    RunSuccessfully(world, actor, "mkdir /tree/child");
+  };
+  EXPECT_EQ(RunCombination(1, {.script = script}).failure, "");
 }
 
 TEST(CombinationRegressionTest, ControllerIsRecoveredFromAReplacedVoter) {

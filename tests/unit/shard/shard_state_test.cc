@@ -115,6 +115,21 @@ TEST_F(ShardStateTest, HandoverFailsIfTheDestinationMissedAnEffect) {
   EXPECT_EQ(Write(Operation::kCreate, "/g").result->error, ErrorCode::kOk);
 }
 
+// A replica that has loaded a snapshot has executed other writes before than its peers.
+TEST_F(ShardStateTest, RenameOfAMissingSourceDoesNotDependOnEarlierWrites) {
+  state_.changes.RaiseEpoch(1);
+  ASSERT_TRUE(state_.changes.is_enabled());
+  Write(Operation::kCreate, "/file");
+  const WriteId id{.client = {1, 2}, .sequence = ++sequence_, .issued_at_us = 1};
+  const Request rename{.operation = Operation::kRename,
+                       .path = "/missing",
+                       .write_id = id,
+                       .destination = "/../trash-9/remote"};
+  const AppliedWrite applied = ApplyWrite(state_, rename, {});
+  ASSERT_TRUE(applied.began_transaction);
+  EXPECT_EQ(state_.transactions.at(applied.transaction).change(), "");
+}
+
 // The first prepare was declined, but a duplicate of it was not.
 TEST_F(ShardStateTest, PrepareWithoutAStreamDoesNotReuseTheIntentOfAStream) {
   pb::Intent streamed = MakeDestinationIntent("/d");
