@@ -13,6 +13,9 @@ Each periodic pass now also compares the digest of each replica with its peers'.
 | A busy peer | A periodic comparison waits 120 s for a peer that has pinned its state | With the repair's 2 s, a peer that is always slower would never be compared |
 | The index | The commit index plus the entries of the last 25 ms | With the commit index alone, a follower's query always finds a writing leader past it, and the other follower's answer ends the comparison |
 
+With an interval of 10 s under `peak`, three nodes with 2M entries compared each group once an interval, and a pass took 0.8 s of CPU time in all, or 135 ns for each entry replica.
+At the default interval, 200M entries thus take 0.02 of the cluster's cores, in time that the loops leave idle.
+
 ## The only comparable peer was the damaged one
 
 Two digests do not show which state is wrong. Before, only the replica with a damaged file stopped serving. Now the rule is the same for all: a replica that differs from
