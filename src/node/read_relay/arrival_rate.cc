@@ -32,8 +32,9 @@ void ArrivalRate::Update(TimePoint now, Duration elapsed) {
   if (delay < kMinBacklogDelay) {
     backlog_.reset();
   } else {
-    if (!backlog_) backlog_ = {.start_time = now - elapsed};
-    backlog_->last_arrival = now - delay;
+    if (!backlog_) backlog_ = {now - elapsed, now - elapsed, now - delay};
+    backlog_->first_arrival = std::min(backlog_->first_arrival, now - delay);
+    backlog_->last_arrival = std::max(backlog_->last_arrival, now - delay);
     backlog_->count += count;
   }
   // Late frames that never arrive were never sent.
@@ -60,8 +61,8 @@ bool ArrivalRate::IsBacklogLarge() const {
 
 double ArrivalRate::GetBacklogRate() const {
   if (!backlog_) return 0;
-  return backlog_->count /
-         ToSeconds(std::max(backlog_->last_arrival - backlog_->start_time, kMinBacklogDelay / 5));
+  return backlog_->count / ToSeconds(std::max(backlog_->last_arrival - backlog_->first_arrival,
+                                              kMinBacklogDelay / 5));
 }
 
 }  // namespace ridgeway

@@ -53,6 +53,8 @@ class ArrivalRate {
   // The frames that were served since the queue began.
   struct Backlog {
     TimePoint start_time;
+    // A shard has several queues, so a frame may be older than `start_time` or its predecessors.
+    TimePoint first_arrival;
     TimePoint last_arrival;
     double count = 0;
   };

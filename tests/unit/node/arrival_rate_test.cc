@@ -73,5 +73,15 @@ TEST_F(ArrivalRateTest, FallShowsWithinASecond) {
   EXPECT_LT(rate_.rate(), 2000);
 }
 
+TEST(BacklogRateTest, OldFramesOfAnotherQueueAreNoFlood) {
+  ArrivalRate rate;
+  TimePoint now = TimePoint() + 1s;
+  for (int tick = 0; tick < 20; ++tick, now += 5ms) {
+    rate.AddFrame(/*weight=*/40, /*arrival=*/now - 200ms);
+    rate.Update(now, 5ms);
+  }
+  EXPECT_NEAR(rate.GetBacklogRate(), 8000, 1000);
+}
+
 }  // namespace
 }  // namespace ridgeway
