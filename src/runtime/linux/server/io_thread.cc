@@ -1,7 +1,6 @@
 #include "runtime/linux/server/io_thread.h"
 
 #include <sys/epoll.h>
-#include <sys/eventfd.h>
 
 #include "base/check.h"
 #include "base/errors.h"
@@ -21,6 +20,11 @@ constexpr uint64_t kMaxQueuedDatagramCount = 96;
 // The weight of a batch in the mean time of a send is the inverse.
 constexpr int kSendTimeSmoothing = 16;
 
+// Most sockets belong to followers or to overdue writes, and are quiet. One that was empty in this
+// many polls is included in only a part of them.
+constexpr uint64_t kQuietPollCount = 1000;
+constexpr uint64_t kPollsPerQuietPoll = 4;
+
 TimePoint ReadClock() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
@@ -31,27 +35,24 @@ Result<std::unique_ptr<IoThread>> IoThread::Start(LinuxEventLoop& loop,
                                                   const IoThreadOptions& options) {
   RIDGEWAY_CHECK(options.poll_interval > 0ns);
   RIDGEWAY_ASSIGN_OR_RETURN(thread_loop, LinuxEventLoop::Create());
-  std::unique_ptr<IoThread> io(
-      new IoThread(loop, std::move(thread_loop), access_control, send_socket));
-  if (!io->request_event_.IsOpen()) return MakeSystemError("create an eventfd");
-  // Edge-triggered: each write is an event, so the counter never has to be read.
-  RIDGEWAY_RETURN_IF_ERROR(loop.Watch(io->request_event_.get(), EPOLLIN | EPOLLET, io.get()));
+  std::unique_ptr<IoThread> io(new IoThread(loop, std::move(thread_loop), access_control,
+                                            send_socket, options.poll_interval));
   io->thread_ = StartThread("ridgeway-io", [io = io.get(), options] { io->RunWorker(options); });
   return io;
 }
 
 IoThread::IoThread(LinuxEventLoop& loop, std::unique_ptr<LinuxEventLoop> thread_loop,
-                   const AccessControl& access_control, const Descriptor& send_socket)
+                   const AccessControl& access_control, const Descriptor& send_socket,
+                   Duration poll_interval)
     : loop_(loop),
       thread_loop_(std::move(thread_loop)),
-      request_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      poll_interval_(poll_interval),
       worker_(access_control, send_socket) {}
 
 IoThread::~IoThread() {
   if (!thread_.joinable()) return;
   thread_loop_->Post([this] { worker_.is_stopping = true; });
   thread_.join();
-  loop_.Unwatch(request_event_.get());
 }
 
 void IoThread::Activate(const std::vector<DatagramQueues::ClientSocket>& sockets) {
@@ -78,16 +79,21 @@ void IoThread::Deactivate() {
 }
 
 void IoThread::SetWorkerInputs(std::vector<Input*> inputs) {
+  ++pending_update_count_;
   thread_loop_->Post([this, inputs = std::move(inputs)] {
     worker_.inputs = inputs;
-    worker_.descriptors.clear();
-    for (const Input* input : inputs) {
-      worker_.descriptors.push_back({.fd = input->client.socket->get(), .events = POLLIN});
-    }
+    worker_.descriptors.resize(inputs.size());
+    --pending_update_count_;
   });
+  PollRings();
 }
 
-void IoThread::OnReady(uint32_t /*events*/) {
+// A batching loop wakes at this interval anyway, so the thread makes no system call to wake it. The
+// timer is due just before that poll.
+void IoThread::PollRings() {
+  if (IsActive() || pending_update_count_ > 0) {
+    poll_timer_.Start(poll_interval_ * 3 / 4, [this] { PollRings(); });
+  }
   for (const auto& [descriptor, input] : inputs_) {
     if (input->ring.FindOldestSlot() != nullptr) input->client.watcher->OnReady(EPOLLIN);
   }
@@ -190,14 +196,27 @@ void IoThread::AddBusyTime(Duration busy_time) {
 }
 
 // Unlike epoll, a poll without a timeout joins no wait queue, so a sender runs no callback.
+bool IoThread::PollSockets() {
+  const bool polls_all = ++worker_.poll_count % kPollsPerQuietPoll == 0;
+  for (size_t index = 0; index < worker_.inputs.size(); ++index) {
+    const Input& input = *worker_.inputs[index];
+    const bool is_quiet = worker_.poll_count > input.last_ready_poll + kQuietPollCount;
+    // The kernel skips a negative descriptor.
+    worker_.descriptors[index] = {.fd = polls_all || !is_quiet ? input.client.socket->get() : -1,
+                                  .events = POLLIN};
+  }
+  return poll(worker_.descriptors.data(), worker_.descriptors.size(), 0) > 0;
+}
+
 bool IoThread::ReceiveRequests() {
-  if (poll(worker_.descriptors.data(), worker_.descriptors.size(), 0) <= 0) return false;
+  if (!PollSockets()) return false;
   bool has_full_batch = false;
   size_t datagram_count = 0;
   Duration busy_time{};
   for (size_t index = 0; index < worker_.inputs.size(); ++index) {
     if (worker_.descriptors[index].revents == 0) continue;
     Input& input = *worker_.inputs[index];
+    input.last_ready_poll = worker_.poll_count;
     RequestBatch* batch = input.ring.FindFreeSlot();
     if (batch == nullptr) continue;
     worker_.reader.ReadBatch(*input.client.socket, *batch);
@@ -209,7 +228,6 @@ bool IoThread::ReceiveRequests() {
     input.ring.Push();
   }
   if (datagram_count == 0) return false;
-  eventfd_write(request_event_.get(), 1);
   AddBusyTime(busy_time);
   return has_full_batch;
 }

@@ -21,14 +21,14 @@ namespace ridgeway {
 // It takes no decision: it reads a socket only while that socket's ring has a free slot, so the
 // loop's jobs set the pace, and any excess stays in the kernel. The loop may use the sockets at the
 // same time. Only the loop's thread calls the public methods.
-class IoThread final : private LinuxEventLoop::Watcher {
+class IoThread {
  public:
   // The arguments outlive the result. The thread sleeps until Activate.
   static Result<std::unique_ptr<IoThread>> Start(LinuxEventLoop& loop,
                                                  const AccessControl& access_control,
                                                  const Descriptor& send_socket,
                                                  const IoThreadOptions& options);
-  ~IoThread() override;
+  ~IoThread();
 
   // Takes over the loop's watches of `sockets`, and calls a socket's watcher when its ring has a
   // batch. `sockets` includes those of all earlier calls.
@@ -61,6 +61,7 @@ class IoThread final : private LinuxEventLoop::Watcher {
   struct Input {
     DatagramQueues::ClientSocket client;
     SpscRing<RequestBatch, 4> ring;
+    uint64_t last_ready_poll = 0;  // Only the thread uses it. See Worker::poll_count.
   };
 
   struct ReplyBatch {
@@ -83,34 +84,39 @@ class IoThread final : private LinuxEventLoop::Watcher {
     ReplyWriter writer;
     std::vector<Input*> inputs;  // Empty while inactive.
     std::vector<pollfd> descriptors;
+    uint64_t poll_count = 0;
     bool is_stopping = false;
   };
 
   IoThread(LinuxEventLoop& loop, std::unique_ptr<LinuxEventLoop> thread_loop,
-           const AccessControl& access_control, const Descriptor& send_socket);
+           const AccessControl& access_control, const Descriptor& send_socket,
+           Duration poll_interval);
 
   size_t TakeReplies(ReplyWriter& writer);
 
   // On the loop.
   uint64_t CountQueuedDatagrams() const;
-  void OnReady(uint32_t events) override;
+  void PollRings();
   void SetWorkerInputs(std::vector<Input*> inputs);
 
   // On the thread. The last two return true if more work is waiting.
   void RunWorker(const IoThreadOptions& options);
   void AddBusyTime(Duration busy_time);
+  bool PollSockets();
   bool ReceiveRequests();
   bool SendReplies();
 
   LinuxEventLoop& loop_;
   const std::unique_ptr<LinuxEventLoop> thread_loop_;
-  const Descriptor request_event_;
+  const Duration poll_interval_;
   std::thread thread_;
 
   alignas(kCacheLineBytes) absl::flat_hash_map<int, std::unique_ptr<Input>> inputs_;  // By socket.
   size_t active_input_count_ = 0;
-  Input* current_input_ = nullptr;          // Of the last FindRequestBatch.
-  ReplyBatch* open_reply_batch_ = nullptr;  // Not published yet.
+  Timer poll_timer_{loop_};
+  std::atomic<int> pending_update_count_ = 0;  // Calls of SetWorkerInputs that have no effect yet.
+  Input* current_input_ = nullptr;             // Of the last FindRequestBatch.
+  ReplyBatch* open_reply_batch_ = nullptr;     // Not published yet.
   uint64_t queued_datagram_count_ = 0;
 
   SpscRing<ReplyBatch, 32> replies_;
