@@ -3,6 +3,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <cstring>
+
 #include "base/coding.h"
 #include "base/path.h"
 
@@ -16,6 +18,11 @@ constexpr int kFlagBitCount = 3;
 
 // Precedes a directory's first fragment. The hash after its last one wraps around to 0.
 constexpr CompactRoute kInitialRoute;
+
+char* EncodeHash(NameHash hash, char* output) {
+  std::memcpy(output, &hash, sizeof(hash));
+  return output + sizeof(hash);
+}
 
 // Calls `visit` for each proper prefix of `path`, and returns the hash of the whole path.
 template <typename Visitor>
@@ -71,18 +78,22 @@ void AppendPackedRoutes(PrefixHash prefix_hash, std::span<const CompactRoute> fr
                         std::string& output) {
   AppendFixed(prefix_hash, output);
   AppendVarint(fragments.size(), output);
+  const size_t offset = output.size();
+  output.resize(offset + fragments.size() * (3 * kMaxVarintBytes + 2 * sizeof(NameHash)));
+  char* end = output.data() + offset;
   const CompactRoute* previous = &kInitialRoute;
   for (const CompactRoute& route : fragments) {
     const int flags = (route.directory_id != previous->directory_id ? kHasDirectoryId : 0) |
                       (route.range.first != previous->range.last + 1 ? kHasFirstHash : 0) |
                       (route.range.last != kMaxNameHash ? kHasLastHash : 0);
-    AppendVarint(route.shard << kFlagBitCount | flags, output);
-    AppendVarint(route.version, output);
-    if (flags & kHasDirectoryId) AppendVarint(route.directory_id, output);
-    if (flags & kHasFirstHash) AppendFixed(route.range.first, output);
-    if (flags & kHasLastHash) AppendFixed(route.range.last, output);
+    end = EncodeVarint(route.shard << kFlagBitCount | flags, end);
+    end = EncodeVarint(route.version, end);
+    if (flags & kHasDirectoryId) end = EncodeVarint(route.directory_id, end);
+    if (flags & kHasFirstHash) end = EncodeHash(route.range.first, end);
+    if (flags & kHasLastHash) end = EncodeHash(route.range.last, end);
     previous = &route;
   }
+  output.resize(end - output.data());
 }
 
 bool DecodePackedRoutes(std::string_view input,

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "base/check.h"
 #include "base/space_level.h"
 #include "controller/map_lineage.h"
 
@@ -78,6 +79,11 @@ void MapCopy::AddLocations(ShardId shard, pb::RouteUpdate& update) const {
     update.set_has_map_conflict(HasConflict());
   }
   if (time_.CanReportIssueTime()) update.set_issue_time_us(time_.GetIssueTimeUs(loop_.Now()));
+}
+
+void MapCopy::AddPackedLocations(ShardId shard, pb::RouteUpdate& update) const {
+  RIDGEWAY_CHECK(
+      update.MergeFromString(std::string(packed_locations_.EncodeLocations(shard, update))));
 }
 
 void MapCopy::AddLocation(ShardId shard, pb::RouteUpdate& update) const {

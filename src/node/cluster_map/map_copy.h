@@ -8,6 +8,7 @@
 #include "node/cluster_map/route_indexer.h"
 #include "protocol/required_entry.h"
 #include "routing/cluster_view.h"
+#include "routing/location_cache.h"
 #include "runtime/cluster_time.h"
 #include "runtime/event_loop.h"
 
@@ -74,6 +75,9 @@ class MapCopy final : public ClusterView {
   }
   void AddLocations(ShardId shard, pb::RouteUpdate& update) const override;
 
+  // As AddLocations and PackLocations, through a LocationCache.
+  void AddPackedLocations(ShardId shard, pb::RouteUpdate& update) const;
+
  private:
   bool HasConflict() const { return fork_state_ != nullptr && fork_state_->HasMapConflict(); }
   void IndexNodes();
@@ -93,6 +97,7 @@ class MapCopy final : public ClusterView {
   RelayTree relay_tree_;
   HotShardTable hot_shards_;  // From the shards' leaders, and not from the controller.
   RouteFeed route_feed_;
+  mutable LocationCache packed_locations_{loop_, *this, LocationCache::Encoding::kPacked};
 };
 
 }  // namespace ridgeway

@@ -22,8 +22,7 @@ void AddMissingLocations(const MapCopy& copy, ShardId shard, std::string_view lo
     const auto is_located = [&](ShardId named) { return IsInShardBitmap(named, located_shards); };
     shards.erase(std::remove_if(shards.begin(), shards.end(), is_located), shards.end());
   }
-  copy.AddLocations(shard, update);
-  PackLocations(update);
+  copy.AddPackedLocations(shard, update);
   if (update.has_scope()) update.mutable_scope()->clear_shards();
 }
 

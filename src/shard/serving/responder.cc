@@ -39,6 +39,11 @@ std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& r
     }
     AddTableRoutes(context_.node.cluster, key, *origin.principal, update);
   }
+  // The other dispositions are about the leader, whose hint must be current.
+  if (partition != nullptr || disposition == Disposition::kNotOwner) {
+    return update.SerializeAsString().append(
+        locations_.EncodeLocations(name_space.shard(), update));
+  }
   context_.node.cluster.AddLocations(name_space.shard(), update);
   return update.SerializeAsString();
 }

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "routing/location_cache.h"
 #include "shard/serving/admission.h"
 #include "shard/serving/leader_notifier.h"
 #include "shard/serving/reply_sender.h"
@@ -64,6 +65,7 @@ class Responder {
   const ShardContext& context_;
   Admission& admission_;
   pb::RouteUpdate route_update_;  // Reused, so that a redirect allocates no submessages.
+  LocationCache locations_{context_.loop, context_.node.cluster, LocationCache::Encoding::kGroups};
   const std::string* corrected_frame_ = nullptr;  // Only compared.
   std::vector<Correction> frame_corrections_;
   ReplySender sender_{context_.loop, context_.node.client_port, context_.node.cluster};
