@@ -8,17 +8,18 @@
 namespace ridgeway {
 
 inline constexpr size_t kMaxPeerMessageBytes = 64 << 20;
-inline constexpr size_t kMaxPeerDatagramBytes = 1180;  // Fits the minimum MTU of IPv6.
+inline constexpr size_t kMaxPeerDatagramBytes = 8 << 10;
+inline constexpr size_t kMaxUnfragmentedPeerBytes = 1180;  // Fits the minimum MTU of IPv6.
 
 enum class PeerPriority : uint8_t {
   // These two have a connection each, so bulk data never delays a heartbeat.
   kUrgent,
   kBulk,
-  // One datagram, which is cheaper, but is neither retransmitted nor ordered. The message takes
+  // Datagrams, which are cheaper, but are neither retransmitted nor ordered. The message takes
   // kUrgent if it exceeds kMaxPeerDatagramBytes, or if datagrams do not reach the peer.
   kDatagram,
-  // For probes: the message is dropped where kDatagram would take kUrgent because of its size or a
-  // missing connection, and is sent even if datagrams have not reached the peer.
+  // For probes: one datagram of its own, even if datagrams have not reached the peer. The message
+  // is dropped if it exceeds kMaxUnfragmentedPeerBytes, or if there is no connection.
   kDatagramOnly,
 };
 

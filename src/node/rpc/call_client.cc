@@ -79,7 +79,10 @@ void CallClient::SendCall(Destination& destination, uint64_t id, PendingCall& ca
   call.probe_time =
       call.send_time + GenerateProbeDelay(destination, call.send_time - call.start_time);
   ++call.transmission_count;
-  Transmit(destination, node, id, call.priority, call.request, destination.GetProxy(node));
+  // After one attempt as a datagram, the call and its probes use the connection.
+  const PeerPriority priority = call.priority;
+  if (priority == PeerPriority::kDatagram) call.priority = PeerPriority::kUrgent;
+  Transmit(destination, node, id, priority, call.request, destination.GetProxy(node));
   ScheduleProbe(destination, call.probe_time);
 }
 
@@ -89,6 +92,7 @@ void CallClient::Transmit(const Destination& destination, NodeId node, uint64_t 
       .call_id = id,
       .group = static_cast<uint16_t>(destination.group),
       .flags = static_cast<uint8_t>((priority == PeerPriority::kBulk ? kBulkCall : 0) |
+                                    (priority == PeerPriority::kDatagram ? kDatagramCall : 0) |
                                     (destination.is_relayed ? kRelayedCall : 0)),
       .path = destination.path,
       .send_time_ns = (loop_.Now() - TimePoint()) / 1ns};
@@ -123,7 +127,7 @@ void CallClient::HandleReply(NodeId sender, std::string_view message) {
   if (found == destinations_.end()) return;
   Destination& destination = found->second;
   const TimePoint send_time = TimePoint() + request.send_time_ns * 1ns;
-  if (request.flags == 0 && request.path == CallPath::kDirect &&
+  if ((request.flags & ~kDatagramCall) == 0 && request.path == CallPath::kDirect &&
       sender != messenger_.local_node()) {
     RecordRoundTrip(send_time);
   }
@@ -168,8 +172,9 @@ void CallClient::HandleRefusal(Destination& destination, NodeId sender,
   StartLeaderSearch(destination);
 }
 
-// A probe follows its calls on their connection, and its reply follows theirs. So a pending call
-// that the leader does not hold has lost its request or its reply.
+// A probe follows its calls on their connection, or their datagrams by kMinProbeDelay, and its
+// reply follows theirs. So a pending call that the leader does not hold has lost its request or its
+// reply.
 void CallClient::ResendLostCalls(Destination& destination, NodeId leader, TimePoint probe_time,
                                  std::string_view call_ids) {
   for (ByteReader reader(call_ids); reader.remaining().size() >= sizeof(uint64_t);) {

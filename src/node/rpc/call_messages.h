@@ -25,12 +25,14 @@ enum class CallPath : uint8_t {
 
 enum CallFlag : uint8_t {
   kBulkCall = 1 << 0,
-  kRelayedCall = 1 << 1,  // Of CallClient::relayed_caller, whichever path it takes.
+  kRelayedCall = 1 << 1,   // Of CallClient::relayed_caller, whichever path it takes.
+  kDatagramCall = 1 << 2,  // Release 0.2.0 ignores it, and replies on the connection.
 };
 
 // The reply takes the priority and the path of the request.
 struct CallRequestHeader {
   PeerPriority GetPriority() const {
+    if ((flags & kDatagramCall) != 0) return PeerPriority::kDatagram;
     return (flags & kBulkCall) != 0 ? PeerPriority::kBulk : PeerPriority::kUrgent;
   }
 

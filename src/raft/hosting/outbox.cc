@@ -10,6 +10,8 @@ constexpr size_t kFullPacketBytes = 64 << 10;
 
 // Leaves room for the header of the transport.
 constexpr size_t kMaxDatagramPacketBytes = kMaxPeerDatagramBytes - 32;
+// Only a single message makes a larger one, so that the small ones reach a peer without bundles.
+constexpr size_t kMaxSmallPacketBytes = kMaxUnfragmentedPeerBytes - 32;
 
 // With 30% loss, 3% of the packets then lose all their copies.
 constexpr int kLossyLinkCopyCount = 3;
@@ -22,12 +24,15 @@ void Outbox::Add(NodeId peer, const Message& message) {
   if (message.type == MessageType::kPreVote)
     SendAlone({peer, PeerPriority::kDatagramOnly}, message);
   const size_t message_bytes = GetMaxEncodedBytes(message);
-  const bool is_datagram = (message.HasFlag(kDatagram) || lossy_link_expiries_.contains(peer)) &&
-                           kHeaderReserveBytes + message_bytes <= kMaxDatagramPacketBytes;
+  const bool is_datagram = lossy_link_expiries_.contains(peer)
+                               ? kHeaderReserveBytes + message_bytes <= kMaxSmallPacketBytes
+                               : message.HasFlag(kDatagram) &&
+                                     kHeaderReserveBytes + message_bytes <= kMaxDatagramPacketBytes;
   const Destination destination(peer,
                                 is_datagram ? PeerPriority::kDatagram : PeerPriority::kUrgent);
   std::string& packet = GetPacket(destination);
-  if (is_datagram && packet.size() + message_bytes > kMaxDatagramPacketBytes) {
+  if (is_datagram && packet.size() > kHeaderReserveBytes &&
+      packet.size() + message_bytes > kMaxSmallPacketBytes) {
     SendPacket(destination, packet);
     packet.resize(kHeaderReserveBytes);
   }

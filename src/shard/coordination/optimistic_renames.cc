@@ -103,7 +103,7 @@ void OptimisticRenames::SendPrepare(std::unique_ptr<Rename> rename) {
     OnPrepareReply(std::move(rename), prepared, reply);
     DrainQueue(destination);
   };
-  caller_.Call(prepared.shard, call, kCallTimeout, std::move(on_reply));
+  caller_.Call(prepared.shard, call, kCallTimeout, std::move(on_reply), PeerPriority::kDatagram);
 }
 
 void OptimisticRenames::OnPrepareReply(std::unique_ptr<Rename> rename, PreparedDestination prepared,

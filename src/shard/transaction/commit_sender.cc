@@ -38,13 +38,15 @@ void CommitSender::Flush() {
 void CommitSender::Send(ShardId shard, pb::ShardRequest request) {
   auto owned_request = std::make_unique<pb::ShardRequest>(std::move(request));
   const pb::ShardRequest& sent_request = *owned_request;
-  caller_.Call(shard, sent_request, kResolveTimeout,
-               [this, shard, request = std::move(owned_request)](const pb::ShardReply& reply) {
-                 if (reply.outcome() != pb::ShardReply::OK) return Send(shard, std::move(*request));
-                 for (const pb::Resolve& resolve : request->command().resolve_batch().resolves()) {
-                   on_resolved_(resolve.transaction().number());
-                 }
-               });
+  caller_.Call(
+      shard, sent_request, kResolveTimeout,
+      [this, shard, request = std::move(owned_request)](const pb::ShardReply& reply) {
+        if (reply.outcome() != pb::ShardReply::OK) return Send(shard, std::move(*request));
+        for (const pb::Resolve& resolve : request->command().resolve_batch().resolves()) {
+          on_resolved_(resolve.transaction().number());
+        }
+      },
+      PeerPriority::kDatagram);
 }
 
 }  // namespace ridgeway

@@ -29,7 +29,9 @@ class RenameFlowControlTest : public testing::Test {
     test_.ReplaceClient(60s);
     test_.simulator().GetNetwork().SetFilter([this](const Message& message) {
       std::string_view body = message.bytes;
-      if (message.kind != MessageKind::kUrgentPeer) return true;
+      if (message.kind != MessageKind::kUrgentPeer && message.kind != MessageKind::kPeerDatagram) {
+        return true;
+      }
       const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
       if (envelope && envelope->channel == PeerChannel::kCallRequest &&
           ByteReader(body).ReadFixed<CallRequestHeader>().group != kControllerGroup) {

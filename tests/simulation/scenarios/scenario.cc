@@ -235,7 +235,8 @@ void Scenario::WaitForState(ShardId shard, absl::FunctionRef<bool(const ShardSta
 
 void Scenario::BlockCallsTo(const std::set<ShardId>& shards) {
   simulator_.GetNetwork().SetFilter([shards](const Message& message) {
-    if (message.kind != MessageKind::kUrgentPeer && message.kind != MessageKind::kBulkPeer) {
+    if (message.kind != MessageKind::kUrgentPeer && message.kind != MessageKind::kBulkPeer &&
+        message.kind != MessageKind::kPeerDatagram) {
       return true;
     }
     std::string_view body = message.bytes;
@@ -254,7 +255,9 @@ void Scenario::BlockCalls(const std::function<bool(ShardId, const pb::ShardComma
 void Scenario::BlockRequests(
     const std::function<bool(ShardId, const pb::ShardRequest&)>& is_blocked) {
   simulator_.GetNetwork().SetFilter([is_blocked](const Message& message) {
-    if (message.kind != MessageKind::kUrgentPeer) return true;
+    if (message.kind != MessageKind::kUrgentPeer && message.kind != MessageKind::kPeerDatagram) {
+      return true;
+    }
     std::string_view body = message.bytes;
     const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
     if (!envelope || envelope->channel != PeerChannel::kCallRequest) return true;

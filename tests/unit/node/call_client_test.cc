@@ -213,5 +213,20 @@ TEST_F(CallClientTest, NodeThatReusesAnAddressIgnoresItsPredecessorsMessages) {
   }
 }
 
+TEST_F(CallClientTest, LostDatagramCallIsRepeatedOnTheConnection) {
+  SetLeader(1);
+  int datagram_count = 0;
+  simulator_.GetNetwork().SetFilter([&](const simulation::Message& message) {
+    const bool is_datagram = message.kind == simulation::MessageKind::kPeerDatagram;
+    datagram_count += is_datagram;
+    return !is_datagram;
+  });
+  bool is_answered = false;
+  nodes_[4]->client.Call(kGroup, "request", PeerPriority::kDatagram, 1s,
+                         [&](const Result<std::string_view>& reply) { is_answered = reply.ok(); });
+  EXPECT_TRUE(simulator_.RunUntil([&] { return is_answered; }, 20ms));
+  EXPECT_EQ(datagram_count, 1);
+}
+
 }  // namespace
 }  // namespace ridgeway

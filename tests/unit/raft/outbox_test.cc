@@ -37,7 +37,7 @@ TEST(OutboxTest, AppendsOfSeveralGroupsShareDatagramsWithoutOverflowingThem) {
   ASSERT_EQ(transport.packets.size(), 3);
   for (GroupId group = 0; group < 5; ++group) {
     EXPECT_THAT(transport.packets[group / 2], testing::HasSubstr(make_payload(group)));
-    EXPECT_LE(transport.packets[group / 2].size(), kMaxPeerDatagramBytes);
+    EXPECT_LE(transport.packets[group / 2].size(), kMaxUnfragmentedPeerBytes);
   }
 }
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "runtime/linux/net/socket.h"
+#include "runtime/linux/server/bundle_assembler.h"
 #include "unit/runtime/loopback.h"
 
 namespace ridgeway {
@@ -169,6 +170,37 @@ TEST_F(PeerDatagramTest, OnlyAMessageBeyondTheSizeLimitTakesTheConnection) {
     EXPECT_EQ(receiver.last_sender, sender.address);
     EXPECT_EQ(CountDatagrams() > initial_count, size == kMaxPeerDatagramBytes);
   }
+}
+
+TEST_F(PeerDatagramTest, MessagesOfOneFlushArriveWholeInSeveralBundles) {
+  std::vector<std::string> messages;
+  for (const size_t size : {0, 1, 1179, 1180, 1181, 5000, 3, 8192, 2362, 40}) {
+    messages.push_back(MakePattern(size));
+    SendMessage(sender, receiver, messages.back(), PeerPriority::kDatagram);
+  }
+  ASSERT_TRUE(WaitUntil([&] {
+    std::erase(receiver.messages, "first");
+    return receiver.messages.size() == messages.size();
+  }));
+  EXPECT_EQ(receiver.messages, messages);
+  EXPECT_GT(CountDatagrams(), messages.size());
+}
+
+TEST(BundleAssemblerTest, AcceptsReorderedFragmentsAndNeverMixesBundles) {
+  BundleAssembler assembler;
+  std::string storage;
+  const auto add_fragment = [&](uint64_t sequence, FragmentHeader header, std::string_view part) {
+    const std::string fragment = std::string(ViewBytes(header)).append(part);
+    return std::string(assembler.AddFragment(sequence, fragment, storage).value_or("incomplete"));
+  };
+  const std::string old_part(kBundleFragmentBytes, 'a');
+  const std::string new_part(kBundleFragmentBytes, 'b');
+  EXPECT_EQ(add_fragment(2, {1, 2}, "old end"), "incomplete");
+  EXPECT_EQ(add_fragment(4, {1, 2}, "new end"), "incomplete");
+  EXPECT_EQ(add_fragment(1, {0, 2}, old_part), "incomplete");
+  EXPECT_EQ(add_fragment(5, {0, 1}, "whole"), "whole");
+  EXPECT_EQ(add_fragment(3, {0, 2}, new_part), new_part + "new end");
+  EXPECT_EQ(add_fragment(9, {2, 2}, "index out of range"), "incomplete");
 }
 
 // The sender has not yet noticed that the connection is closed, so it still has the keys.
