@@ -62,7 +62,10 @@ def create_parser() -> argparse.ArgumentParser:
                       help="server I is in failure domain I modulo this; default: one for each")
     step.add_argument("--data-directory", type=Path, help="default: below --directory")
 
-    add_step("wait", wait_for_cluster).add_argument("--timeout", type=parse_count, default=120)
+    step = add_step("wait", wait_for_cluster)
+    step.add_argument("--timeout", type=parse_count, default=120, help="seconds; default: 120")
+    step.add_argument("--entries", type=parse_count, help="wait for the load of this namespace")
+
     load = add_step("load", load_namespace)
     echo, run = add_step("echo", run_echo), add_step("run", run_workload)
     record, verify = add_step("record", record_ledger), add_step("verify", verify_ledger)

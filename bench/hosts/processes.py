@@ -14,6 +14,7 @@ from pathlib import Path
 from .host import (BUNDLE_DIRECTORY, ECHO_PORT, NODE_BASE_PORT, Host, StepError, make_command,
                    run_program, wait_until)
 from .samples import format_cluster_sample, read_cluster_sample
+from .workloads import wait_for_load
 
 MIN_SOCKET_BUFFER_BYTES = 4 << 20
 STOP_TIMEOUT_S = 60
@@ -84,11 +85,14 @@ def start_nodes(host: Host, options: Namespace) -> None:
 
 
 def wait_for_cluster(host: Host, options: Namespace) -> None:
-    """On the first generator, waits until the cluster has settled, and prints its state."""
+    """The first generator waits for a load's end or a settled cluster, and prints the state."""
     if not host.is_first_generator:
         return
     try:
-        host.run_client("status", "--wait", "--timeout", options.timeout)
+        if options.entries:
+            wait_for_load(host, options.entries, options.timeout)
+        else:
+            host.run_client("status", "--wait", "--timeout", options.timeout)
     finally:
         print(format_cluster_sample(read_cluster_sample(host)))
 

@@ -138,7 +138,8 @@ def print_run(name: str, report: Report, timeline: Timeline, prints_windows: boo
           f"{report['client']['attempts_per_operation']} attempts an operation, "
           f"{report['client']['timeouts']} timeouts; "
           f"{written_bytes / max(write_count, 1):.0f} disk bytes a write; "
-          f"failures {report['failures_by_error']}",
+          f"failures {report['failures_by_error']}; the busiest generator process took "
+          f"{report['generator']['busiest_process_utilization']} cores",
           *timeline.describe_period(begin, end), sep="\n  ")
     if prints_windows:
         rows = [["second", "rate", "failed", "echo", "background lookup", "background write",

@@ -15,6 +15,7 @@ from .host import ECHO_PORT, Host, StepError, append_record, run_logged_program,
 
 BARRIER_TIMEOUT_S = 120
 LOAD_ATTEMPT_COUNT = 5
+SEED = 1  # The default of ridgeway-bench.
 
 
 def load_namespace(host: Host, options: Namespace) -> None:
@@ -36,6 +37,14 @@ def load_namespace(host: Host, options: Namespace) -> None:
             print(f"attempt {attempt} of {LOAD_ATTEMPT_COUNT}: {error}", file=sys.stderr)
     append_record(host.record_directory / "loads.jsonl",
                   {"entries": options.entries, "start_time": start_time, "end_time": time.time()})
+
+
+def wait_for_load(host: Host, entry_count: int, timeout_s: float) -> None:
+    """A `run` before the end of the load would make the generators load too."""
+    marker_path = f"/bench-{SEED}-{entry_count}/.load/complete"
+    with ridgeway.Client(host.config_path, timeout=timeout_s) as client:
+        wait_until(lambda: client.lookup_many([marker_path])[0] is not None,
+                   f"the load of {entry_count} entries is not complete", timeout_s)
 
 
 def agree_on_start_time(host: Host, name: str, delay_s: float) -> int:

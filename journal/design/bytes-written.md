@@ -24,6 +24,10 @@ The states end at 5 GB, so the snapshots had written them six times. A state tha
 
 **The cost:** a node that crashes during a load replays up to about a third of its entries, instead of a seventh. That restart was not timed. The log takes up to 0.6 times the states more disk space meanwhile, which is within the manual's bound.
 
+**On separate machines the aim is still missed.** 12 hosts wrote 2,348 bytes an entry before the change, and 64 hosts 1,652 after it, both at 10M entries a shard. That is 6.6 TB for 4 billion entries.
+Of the 1,652, snapshots are 956, and the log is 2.3 times that of three nodes. Three nodes hold every entry, so we had overlooked the balancer: it made 10,800 migrations during the load, and those of a sample from later had up to 357,000 entries each.
+A shard then receives and drops data for minutes without growing, and snapshots all the while. Not tried: moving no large partition for CPU load that consists of batched creates.
+
 Not built: compressed snapshots, since names and object ids are mostly random; and incremental ones, since a load's migrations and random order touch most pages.
 
 ## A write
@@ -32,6 +36,7 @@ Not built: compressed snapshots, since names and object ids are mostly random; a
 | --- | --- | --- |
 | 25, as in the run of 0.2.0 | One host | 2.4 commits, so about 10,000 |
 | 390; 650; 910; 1,300 | [12 hosts](layout-on-separate-machines.md), 12M entries | 10,151; 5,311; 4,086; 2,654 |
+| 625; 940 | 64 hosts, 1.28 billion entries, no snapshot in the run | 4,046; 2,753 |
 | 830 | 9 hosts, 240M entries, no snapshot in the run | 3,215 |
 
 Nearly all of it is the log's padding. A commit takes a block of 4 KiB, and a loaded node commits up to 500 times a second, whatever its writes. The figures of the second row include the zeros of new segments, which end when the log starts to recycle them.

@@ -60,3 +60,36 @@ A host had 19 peers, and the total rate was at most 500,000/s. A run at 3.2M/s h
 6. What does a host carry with about 100 peers, and so how many does 3.2M/s need?
 7. Does a checkpoint split in time at 1 to 2M/s?
 8. With 10M entries on each of over 100 shards: do cold clients, the load or the loss of a domain cause failures, and how long is the slowest rebuild now?
+
+## 64 servers and 40 generators of 4 cores
+
+Commit 894886cf, without profile-guided optimization. Two nodes of two threads on each server, unpinned, in four failure domains. 1.28 billion entries, or 10M a shard, and 25,000 cold clients in two processes on each generator. The steal time was 4 to 5%.
+No answer was wrong, and every acknowledged write was verified.
+
+**The load** took 424 s, or 47,000 entries/s for each host, nearly as on 12 hosts. Its longest write pause was 358 ms. It had 135 elections, and no node was marked as down. Over the cluster's life, the logged causes were 200 moves by the balancer and three local faults.
+
+| Run of `peak` | Failed | Echo | Lookup | Write | Windows in the SLO | Servers' busy cores, of 256; the nodes' | Disk bytes a write |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.28M/s, 60 s | 0 | 14 / 50 | 29 / 209 | 31 / 221 | 2 of 6 | 153; 74 | 4,046 |
+| The same without its first 10 s | | 14 / 41 to 49 | 29 / 70 to 93 | 30 / 75 to 105 | 2 of 5 | | |
+| 2M/s, 30 s | 143,971 | 21 / 2,919 | 47 / 10,133 | 49 / 10,268 | 0 of 3 | 160; 77 | 2,753 |
+| 1.28M/s, 130 s; 16 hosts lose power after 25 s | 0 | 14 / 72 | 37 / 310 | 40 / 252 | 1 of 13 | 132; 64 | 8,469, with the rebuild |
+
+- **More peers cost latency.** At 20,000 operations/s a server, the echo's median was 14 ms, against 5 with 19 peers.
+- **The generators saturate first.** At 50,000/s each, five of the 40 fell 5 to 10 s behind, and their own echo with them. Their two processes took 1.5 to 1.7 cores, beside 0.4 of steal and a tunnel at 0.85. All but 316 failures are arrivals that they never sent. The servers' CPU time rose by only 4%.
+  Those slow clients caused four handovers. At 32,000/s each, the generators were under 10 ms late at p99 after the first window.
+- **The SLO is missed narrowly, by construction.** It allows a lookup 2 ms plus two round trips at p99. A lookup takes two, one to the leader and one for its confirmation, and the lookup p99 was 1.6 to 2.2 times the echo's. A quieter echo does not help.
+- **A checkpoint splits in time when the clients are warm.** In the run without a fault, the second checkpoint's slowest early write took 340 ms, against the limit of 500. With a domain down it took 1.0 and 1.9 s.
+- **Cold clients cause no election, but miss the first window.** Its first 2 s had lookups of up to 2.4 s, while the generators were up to 0.7 s late. Each client made five route queries.
+- **The loss of a domain failed no request,** and a ledger of 34,380 files had no mismatch. All 96 shards had three replicas again after 110 s; half of them after about 65. The lookup p99 was 174 to 375 ms to the end, with timeouts for 2.8% of the run's requests.
+  The controller does not replace its lost replica, since that would put two into one domain, so `status` keeps a warning.
+
+On the 48 remaining hosts, `du /` took 1.7 s, and `find / --server 17` 4.4 s for 4.3M lines. 0.2.0 needed 665 and 793 s for 4 billion entries.
+
+**A wrong guess:** that a hand-written poll for the load's end needed no test. It never succeeded, and 416 cores idled for its whole timeout. The step `wait --entries` replaces it.
+
+## The remaining question
+
+Clients have since learned a shard's new replicas from their first hedge. That was tested only in the simulator, whose network has no queues.
+
+9. On the small cluster, do the timeouts end after a silent loss of a domain, and does the later code still fail no request?

@@ -11,3 +11,6 @@ Two blocks in 40 ms are 6.5 MB/s. This explanation is computed; the window was n
 | **A lower bound from the fastest block** | Chosen. A block's whole round trip bounds its time on the link. If the link can carry the window in 30 ms, a longer delay has another cause |
 
 The bound is only what the slowest pacing needs, one block in 4 ms, and at most 8 blocks. A link below about 100 Mbit/s keeps two.
+
+**No gain has been shown.** The only run with the change at that size had 64 hosts and a median round trip of 14 ms. Its 96 rebuilds took 22 to 90 s, the slowest as long as before, on a network with three times the delay. There, a block's
+round trip of 10 ms or more gives a bound of only three blocks. Subtracting the header's round trip from it would give more, but the lookups' median already doubled during that rebuild.

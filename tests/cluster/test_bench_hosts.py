@@ -104,7 +104,10 @@ def hosts(tmp_path_factory):
 
 
 def test_summary_covers_the_load_and_the_runs_of_all_hosts(hosts):
+    early_wait = hosts.run_step_on(GENERATORS[0], "wait", "--entries", ENTRY_COUNT, "--timeout", 1)
+    assert early_wait.returncode == 1
     hosts.run_step("load", "--entries", ENTRY_COUNT)
+    hosts.run_step("wait", "--entries", ENTRY_COUNT)
     hosts.run_timed_step("echo", "--rate", 500, "--duration", 1)
     name = hosts.run_timed_step("run", "--rate", 500, "--duration", 2, "--entries", ENTRY_COUNT,
                                 "--workload", "create", "--", "--clients", 10, "--timeout", 60)
