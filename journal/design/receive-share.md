@@ -47,3 +47,14 @@ attempts, and lose those in the full socket. `KnownIssueOldestCallsTimeOut` show
 | A socket for overdue reads, with the factor 32, 16 or 8 | 1,437; 321; 322 | No gain |
 
 None reaches zero, since the client decides which of its calls it sends.
+
+**The client sent its newest overdue lookup first.** A call that had been sent went to the front of the overdue queue, and in an overload each has been sent. Now one that is newer than the whole queue goes to its end.
+Failed lookups and answers a second, on four seeds, with 3,600/s as the capacity:
+
+| Variant | 700 clients | 1,200 clients |
+| --- | --- | --- |
+| Before | 184 to 389; 4,384 to 4,745 | 3,115 to 4,431; 3,479 to 3,732 |
+| **The oldest first** | 64 to 206; 4,453 to 4,682 | 1,235 to 2,258; 3,455 to 3,862 |
+| That, and the node answers small frames of overdue lookups like new ones | 47 to 342; 4,096 to 4,539 | 1,851 to 3,029; 2,659 to 3,065 |
+
+The last looked best on one larger run, with 31 failures against 301, and was nearly kept. The same order for writes changed nothing in `KnownIssueSuddenOverloadFailsWritesUntilTheBalancerActs`.

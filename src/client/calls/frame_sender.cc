@@ -136,10 +136,13 @@ void ReleaseSlot(Call& call, SendQueue& queue) {
   if (std::exchange(call.binding.holds_window_slot, false)) queue.GetWindow(call.binding).Release();
 }
 
-// Work that has begun goes first. A write in doubt also makes its shard retain later results.
+// Work that has begun goes first. A write in doubt also makes its shard retain later results. In a
+// general overload nearly all lookups have begun, so one that is newly overdue follows the older.
 // Dependent reads take turns, since they may wait for different shards.
 void InsertOverdueCall(Call& call, CallQueue& calls) {
-  const bool has_begun = call.binding.attempt_count > 0 || call.IsNextPage();
+  const bool is_newest = call.GetRequestClass() == RequestClass::kLookup && !calls.empty() &&
+                         call.progress.started_at > calls.back().progress.started_at;
+  const bool has_begun = (call.binding.attempt_count > 0 && !is_newest) || call.IsNextPage();
   const bool takes_turns = call.binding.is_dependent && IsRead(call.request.operation);
   calls.insert(has_begun && !takes_turns ? calls.begin() : calls.end(), call);
 }

@@ -266,6 +266,21 @@ TEST_F(ClientRetryTest, BacklogSharesTheFramesOfNewCalls) {
   EXPECT_LT(cluster_.frame_count - previous_frame_count, 140 + 10);
 }
 
+TEST_F(ClientRetryTest, LookupsOfALongOverloadAreRetriedOldestFirst) {
+  ScriptReplies(Disposition::kOverloaded, SIZE_MAX);
+  std::vector<int> completed_indexes;
+  for (int index = 0; index < 50; ++index) {
+    client_->Lookup("/2/first", {},
+                    [&, index](const auto&) { completed_indexes.push_back(index); });
+    simulator_.RunFor(100ms);
+  }
+  cluster_.script = nullptr;
+  simulator_.RunFor(4s);
+  ASSERT_EQ(completed_indexes.size(), 50U);
+  const auto find_index = [&](int index) { return std::ranges::find(completed_indexes, index); };
+  EXPECT_LT(find_index(10), find_index(40));
+}
+
 TEST_F(ClientRetryTest, WriteOfAnOutageSucceedsOnAShardWithoutSpareCapacity) {
   cluster_.script = [](const auto&, Reply& reply) {
     reply.disposition = Disposition::kOverloaded;
