@@ -23,6 +23,19 @@
 A plan cannot yet replace `SlowNodes`, because it moves only what fills a typical follower to 90%, and then waits 500 ms. The clients' marks are a feedback loop that goes on until the queue is gone. To delete them,
 a plan needs such a loop too. Each change of a plan must reach every client, so it can change only a few times a second.
 
+### Repeated after those false plans had ended
+
+With all four deleted, the 859 scenarios passed. The first two also ran with four seeds each of a network with stalls, one hot shard near capacity, and a general surge.
+
+| Deleted | Result | Decision |
+| --- | --- | --- |
+| The p99 as the first timeout | The same latencies, but 4 to 7% more timeouts with stalls | It stays: it exists for real networks, where this was not run |
+| The rule that no hedge goes to a slow node | No difference | Dropped for a second hedge only. Hedges add load at the start of a cycle of `peak`, which these runs do not show |
+| Every third retry of a hot read goes to a replica | No test fails | It stays: without it, a read fails if the relays cannot reach the replicas |
+| The adaptive threshold for reloading a scope | No test fails | It stays: no scenario has both a large table and many route changes |
+
+So the number of constants did not fall.
+
 ## CPU
 
 `perf` of one generator with 1,667 clients at 45,000/s of `peak`, 17.5 µs for each operation, on a busy host:

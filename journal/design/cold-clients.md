@@ -56,3 +56,23 @@ A background load after the first answer would avoid both, and was not built. A 
 ## Cost
 
 A path with a colliding prefix costs a redirect at each use, and makes the client relearn the other route. With 20,500 routes, that is one prefix in 3 million.
+
+## The burst was mostly page faults
+
+With 3,125 cold clients in a generator, a run on separate machines was 400 ms late. To reproduce that, 1,667 clients started at 25,000 lookups/s on one core, against three nodes with about 1,800 directories of four fragments.
+Each client made 8 queries. The generator was 3.3 s late: 38% of its time went to zeroing new pages, and 14% to inserting routes. A hint took a whole route of 32 bytes, and its directory 40 more and an allocation.
+
+New hints now stay in a `HintTable`: 8 bytes for each fragment, and a slot of 8 for each directory. The first change of a directory moves it to the ordinary table, so nothing else had to learn of the second form.
+`HintTableTest` compares a cache with and without it under random changes and evictions.
+
+| Alternating runs | Greatest lateness, ms |
+| --- | --- |
+| Before | 3,290; 2,657; 2,814 |
+| After | 354; 277; 200 |
+
+| Option for loading less | Result |
+| --- | --- |
+| Small scopes until a client has missed several times, or growing ones | Not built. It helps only a client that uses two or three routes. One of `peak` needs the whole table within a second anyway, and a node caches no small scope |
+| One large scope a second, and small ones between | Not built. Computed for 3.2M/s: about half of all lookups would need a query for 20 s |
+
+So a client still loads a whole scope at each miss after its first. A reload expands the scope's directories to their former size. Each located shard also takes about 1 KB, which was not reduced.

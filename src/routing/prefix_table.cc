@@ -9,7 +9,16 @@ PrefixTable::Directory& PrefixTable::FindOrAddDirectory(PrefixHash prefix_hash) 
   if (directories_.size() == GetCapacity()) Rehash();
   directories_.push_back({GetPrefixKey(prefix_hash)});
   AddSlot(directories_.size() - 1);
+  if (std::optional<HintTable::Directory> hints = hints_.TakeDirectory(prefix_hash)) {
+    directories_.back().generation = hints->generation;
+    directories_.back().fragments = std::move(hints->fragments);
+  }
   return directories_.back();
+}
+
+void PrefixTable::ExpandAllHints() {
+  for (const PrefixKey key : hints_.ListKeys()) FindOrAddDirectory(key);
+  hints_ = {};
 }
 
 void PrefixTable::RemoveGenerationsBefore(uint32_t generation) {
@@ -20,6 +29,7 @@ void PrefixTable::RemoveGenerationsBefore(uint32_t generation) {
 
 void PrefixTable::Clear() {
   directories_.clear();
+  hints_ = {};
   Rehash();
 }
 

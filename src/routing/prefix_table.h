@@ -6,6 +6,7 @@
 
 #include "base/prefetch.h"
 #include "routing/fragment_list.h"
+#include "routing/hint_table.h"
 
 namespace ridgeway {
 
@@ -13,6 +14,8 @@ namespace ridgeway {
 // with linear probing over a dense array. Unlike a general hash map, it exposes each memory access
 // of a lookup, so that the cache misses of several lookups can overlap. A prefix that is absent, as
 // most prefixes of a path are, costs one cache line.
+//
+// A directory is either here or in hints(), from which its first change moves it.
 class PrefixTable {
  public:
   static constexpr int kGenerationBitCount = 64 - kPrefixKeyBitCount;
@@ -27,16 +30,35 @@ class PrefixTable {
   // at the same time, and those of one process must not all rehash together.
   explicit PrefixTable(uint64_t random) : max_load_percent_(35 + random % 36) { Rehash(); }
 
-  void PrefetchSlot(PrefixHash prefix_hash) const { PrefetchLine(&slots_[prefix_hash & mask_]); }
+  const HintTable& hints() const { return hints_; }
+
+  // See HintTable::TryAdd. Also returns false if the directory is not new.
+  bool TryAddHints(PrefixHash prefix_hash, std::span<const CompactRoute> hints,
+                   uint32_t generation) {
+    return FindIndex(prefix_hash) == kAbsent && hints_.TryAdd(prefix_hash, hints, generation);
+  }
+
+  // Each moves directories out of hints(), and invalidates earlier results.
+  void ExpandHints(PrefixHash prefix_hash) {
+    if (hints_.FindPieces(prefix_hash) != nullptr) FindOrAddDirectory(prefix_hash);
+  }
+  void ExpandAllHints();
+
+  void PrefetchSlot(PrefixHash prefix_hash) const {
+    PrefetchLine(&slots_[prefix_hash & mask_]);
+    hints_.PrefetchSlot(prefix_hash);
+  }
 
   // Starts to load the directory of `prefix_hash`. Returns false if it is certainly absent.
   bool PrefetchDirectory(PrefixHash prefix_hash) const {
     const size_t index = Probe(prefix_hash, [](size_t) { return true; });
     if (index != kAbsent) PrefetchBytes(&directories_[index], sizeof(Directory));
-    return index != kAbsent;
+    const HintTable::Piece* const pieces = hints_.FindPieces(prefix_hash);
+    if (pieces != nullptr) PrefetchLine(pieces);
+    return index != kAbsent || pieces != nullptr;
   }
 
-  // Returns nullptr or an empty list for a prefix without routes.
+  // Returns nullptr or an empty list for a prefix without routes, or with only hints().
   const FragmentList* FindFragments(PrefixHash prefix_hash) const {
     const size_t index = FindIndex(prefix_hash);
     return index == kAbsent ? nullptr : &directories_[index].fragments;
@@ -86,6 +108,7 @@ class PrefixTable {
   std::vector<Directory> directories_;
   uint32_t mask_ = 0;
   uint32_t max_load_percent_;
+  HintTable hints_;
 };
 
 }  // namespace ridgeway

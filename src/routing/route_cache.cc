@@ -51,6 +51,7 @@ void RouteCache::RemoveHidingRoutes(uint64_t hash_seed, const RouteKey& key,
   for (const auto* prefix = std::ranges::find(prefixes, owner_hash, &PathPrefix::hash);
        prefix != prefixes.end(); ++prefix) {
     const NameHash hash = prefix->HashNextName(hash_seed, key.hash);
+    routes_.ExpandHints(prefix->hash);
     const FragmentList* const fragments = routes_.FindFragments(prefix->hash);
     const CompactRoute* const route = fragments != nullptr ? fragments->Find(hash) : nullptr;
     if (route != nullptr &&
@@ -61,6 +62,7 @@ void RouteCache::RemoveHidingRoutes(uint64_t hash_seed, const RouteKey& key,
 }
 
 void RouteCache::MarkWithdrawn(PrefixHash prefix_hash, const CompactRoute& withdrawn) {
+  routes_.ExpandHints(prefix_hash);
   const FragmentList* const fragments = routes_.FindFragments(prefix_hash);
   if (fragments == nullptr) return;
   if (withdrawn_routes_.size() >= max_route_count_) withdrawn_routes_.clear();
@@ -72,13 +74,23 @@ void RouteCache::MarkWithdrawn(PrefixHash prefix_hash, const CompactRoute& withd
   }
 }
 
-void RouteCache::AddScope(const pb::RouteScope& scope,
-                          absl::FunctionRef<void(PrefixHash, const CompactRoute&)> insert_route) {
+size_t RouteCache::AddScope(const pb::RouteScope& scope,
+                            absl::FunctionRef<void(PrefixHash, const CompactRoute&)> insert_route,
+                            bool adds_new_hints) {
   if (++generation_ >> PrefixTable::kGenerationBitCount != 0) Clear();
   const size_t previous_count = route_count_;
+  size_t added_count = 0;
+  const auto add_hints = [&](PrefixHash prefix_hash, std::span<const CompactRoute> hints) {
+    if (adds_new_hints && routes_.TryAddHints(prefix_hash, hints, generation_)) {
+      added_count += hints.size();
+      route_count_ += hints.size();
+      return;
+    }
+    for (const CompactRoute& hint : hints) insert_route(prefix_hash, hint);
+  };
   if (!DecodePackedRoutes(scope.packed_routes(), insert_route) ||
-      !DecodeRouteHints(scope.packed_hints(), insert_route)) {
-    return;
+      !DecodeHintedDirectories(scope.packed_hints(), add_hints)) {
+    return added_count;
   }
   loaded_count_ += route_count_ - std::min(route_count_, previous_count);
   const HashRange range{scope.first_hash(), scope.last_hash()};
@@ -88,6 +100,7 @@ void RouteCache::AddScope(const pb::RouteScope& scope,
   if (!scope.omits_descendants()) AddRange(range, coverage.descendants);
   scope_count_ += coverage.CountScopes();
   is_fully_covered_ |= scope.prefix_hash() == kRootPrefixHash && range.IsFull();
+  return added_count;
 }
 
 void RouteCache::AddRange(HashRange range, HashRangeMap<Scope>& scopes) const {
@@ -114,6 +127,7 @@ uint32_t RouteCache::FindOldestRetainedGeneration() const {
 
 void RouteCache::EvictIfFull() {
   if (route_count_ + scope_count_ <= max_route_count_) return;
+  routes_.ExpandAllHints();
   const uint32_t generation = FindOldestRetainedGeneration();
   is_too_small_ = std::exchange(loaded_count_, 0) > max_route_count_ / 32;
   routes_.RemoveGenerationsBefore(generation);

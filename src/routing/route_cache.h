@@ -56,9 +56,11 @@ class RouteCache {
   }
 
   // Calls `insert_route` for each route of `scope`, and then records the scope unless it is
-  // malformed.
-  void AddScope(const pb::RouteScope& scope,
-                absl::FunctionRef<void(PrefixHash, const CompactRoute&)> insert_route);
+  // malformed. With `adds_new_hints`, it inserts the hints of most new directories itself, and
+  // returns their number.
+  size_t AddScope(const pb::RouteScope& scope,
+                  absl::FunctionRef<void(PrefixHash, const CompactRoute&)> insert_route,
+                  bool adds_new_hints = true);
 
   // If the cache exceeds its limit, frees a sixteenth of that.
   void EvictIfFull();

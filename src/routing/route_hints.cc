@@ -102,8 +102,7 @@ void AppendFragments(std::span<const CompactRoute> fragments, int shard_bit_coun
   }
 }
 
-bool DecodeFragments(BitReader& reader, int shard_bit_count,
-                     absl::FunctionRef<void(const CompactRoute&)> visit) {
+bool DecodeFragments(BitReader& reader, int shard_bit_count, std::vector<CompactRoute>& hints) {
   const bool is_whole = reader.ReadFlag();
   CompactRoute route{.directory_id = kHintDirectoryId};
   for (bool has_next = true; has_next;) {
@@ -114,7 +113,7 @@ bool DecodeFragments(BitReader& reader, int shard_bit_count,
     }
     has_next = route.range.last != kMaxNameHash && reader.ReadFlag();
     if (!reader.ok() || !IsValidRoute(route)) return false;
-    visit(route);
+    hints.push_back(route);
   }
   return true;
 }
@@ -150,19 +149,27 @@ std::string EncodeRouteHints(std::vector<DirectoryRoutes> directories) {
 
 bool DecodeRouteHints(std::string_view input,
                       absl::FunctionRef<void(PrefixHash, const CompactRoute&)> visit) {
+  return DecodeHintedDirectories(input, [&](PrefixHash key, std::span<const CompactRoute> hints) {
+    for (const CompactRoute& hint : hints) visit(key, hint);
+  });
+}
+
+bool DecodeHintedDirectories(
+    std::string_view input,
+    absl::FunctionRef<void(PrefixHash, std::span<const CompactRoute>)> visit) {
   if (input.empty()) return true;
   BitReader reader(input);
   const uint32_t directory_count = reader.Read(kWordBitCount);
   const auto shard_bit_count = static_cast<int>(reader.Read(kWidthBitCount));
   const int rice_bit_count = GetRiceBitCount(directory_count);
   PrefixKey key = 0;
+  std::vector<CompactRoute> hints;
   for (uint32_t index = 0; index < directory_count; ++index) {
     while (reader.ReadFlag()) key += PrefixKey{1} << rice_bit_count;
     key += reader.Read(rice_bit_count);
-    if (!DecodeFragments(reader, shard_bit_count,
-                         [&](const CompactRoute& route) { visit(key, route); })) {
-      return false;
-    }
+    hints.clear();
+    if (!DecodeFragments(reader, shard_bit_count, hints)) return false;
+    visit(key, hints);
   }
   return reader.ok();
 }

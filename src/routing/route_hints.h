@@ -24,4 +24,9 @@ std::string EncodeRouteHints(std::vector<DirectoryRoutes> directories);
 bool DecodeRouteHints(std::string_view input,
                       absl::FunctionRef<void(PrefixHash, const CompactRoute&)> visit);
 
+// The same for each directory.
+bool DecodeHintedDirectories(
+    std::string_view input,
+    absl::FunctionRef<void(PrefixHash, std::span<const CompactRoute>)> visit);
+
 }  // namespace ridgeway

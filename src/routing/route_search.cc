@@ -23,7 +23,7 @@ void RouteSearch::PrefetchDirectory() {
 }
 
 void RouteSearch::PrefetchFragments() {
-  if (!FindNextDirectory()) return;
+  if (!FindNextDirectory() || fragments_ == nullptr) return;
   const std::span<const CompactRoute> fragments = GetLikelyFragments();
   PrefetchBytes(fragments.data(), fragments.size_bytes());
 }
@@ -39,8 +39,13 @@ RouteChoice RouteSearch::FindRoute() {
 }
 
 RouteChoice RouteSearch::FindLongestPrefix() {
-  for (; fragments_ != nullptr || FindNextDirectory(); fragments_ = nullptr) {
+  for (bool is_found = fragments_ != nullptr || hints_ != nullptr || FindNextDirectory(); is_found;
+       is_found = FindNextDirectory()) {
     const PrefixHash prefix_hash = prefixes_[remaining_count_].hash;
+    if (hints_ != nullptr) {
+      if (const auto hint = HintTable::FindHint(hints_, hash_)) return {prefix_hash, hash_, *hint};
+      continue;
+    }
     for (const CompactRoute& route : GetLikelyFragments()) {
       if (route.range.Contains(hash_)) return {prefix_hash, hash_, route};
     }
@@ -53,7 +58,8 @@ bool RouteSearch::FindNextDirectory() {
   while (remaining_count_ > 0) {
     const PathPrefix& prefix = prefixes_[--remaining_count_];
     fragments_ = table_.FindFragments(prefix.hash);
-    if (fragments_ == nullptr) continue;
+    hints_ = fragments_ == nullptr ? table_.hints().FindPieces(prefix.hash) : nullptr;
+    if (fragments_ == nullptr && hints_ == nullptr) continue;
     hash_ = prefix.HashNextName(hash_seed_, key_hash_);
     return true;
   }

@@ -44,7 +44,8 @@ class RouteSearch {
   const PathPrefixes prefixes_;
   size_t remaining_count_;  // Of the shortest prefixes, which have not been looked up yet.
   const FragmentList* fragments_ = nullptr;  // Of prefixes_[remaining_count_].
-  NameHash hash_ = 0;                        // Selects among `fragments_`.
+  const HintTable::Piece* hints_ = nullptr;  // Instead of `fragments_`.
+  NameHash hash_ = 0;                        // Selects among either.
 };
 
 }  // namespace ridgeway

@@ -344,10 +344,15 @@ bool Router::ApplyLocations(const pb::RouteUpdate& update, ShardId redirecting_s
 }
 
 void Router::ApplyScope(const pb::RouteScope& scope) {
-  uint32_t changed_count = 0;
-  cache_.AddScope(scope, [&](PrefixHash prefix_hash, const CompactRoute& route) {
+  size_t changed_count = 0;
+  const auto insert_route = [&](PrefixHash prefix_hash, const CompactRoute& route) {
     if (InsertTableRoute(prefix_hash, route)) ++changed_count;
-  });
+  };
+  const bool has_rejected_route =
+      !rejected_routes_.empty() && loop_.Now() < rejected_routes_.back().expires_at;
+  const size_t added_count =
+      cache_.AddScope(scope, insert_route, /*adds_new_hints=*/!has_rejected_route);
+  changed_count += added_count;
   redirect_count_ = 0;
   reload_threshold_ =
       std::clamp(changed_count >= reload_threshold_ ? reload_threshold_ / 2 : reload_threshold_ * 2,
