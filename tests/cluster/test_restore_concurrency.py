@@ -14,13 +14,26 @@ from test_restore_safety import (assert_each_object_is_live_or_delivered, create
 
 FILE_COUNT = 100_000
 BATCH_FILE_COUNT = 4096
-LAST_PATH = f"/team/data/{FILE_COUNT - 1}"
+
+
+def copy_missing_file(cluster, backup_path):
+    """Restores to /copy a file that the stopped restore has yet to create, and returns its path.
+
+    The order of a backup's files is random.
+    """
+    for number in range(FILE_COUNT):
+        path = f"/team/data/{number}"
+        result = cluster.run("restore", backup_path, "--path", path, "--to", "/copy",
+                             expected_status=None)
+        if result.returncode == 0:
+            return path
+        assert f'belongs to "{path}"' in result.stderr and number < 50, result.stderr
 
 
 def run_overlapping_restores(create_cluster, backup_path, deletes_copy):
-    """Restores LAST_PATH to /copy while a restore of its directory is stopped after its search.
+    """Restores a file to /copy while a restore of its directory is stopped after its search.
 
-    Returns the cluster, its client and the exit status of the directory's restore.
+    Returns the cluster, its client, the exit status of the directory's restore and the file's path.
     """
     cluster, client = create_source(create_cluster, file_count=FILE_COUNT)
     cluster.run("backup", backup_path)
@@ -30,31 +43,31 @@ def run_overlapping_restores(create_cluster, backup_path, deletes_copy):
         ["restore", backup_path, "--path", "/team/data", "--threads=1", "--timeout=60"],
         signal.SIGSTOP)
     try:
-        cluster.run("restore", backup_path, "--path", LAST_PATH, "--to", "/copy")
+        path = copy_missing_file(cluster, backup_path)
         if deletes_copy:
             client.delete("/copy")
     finally:
         process.send_signal(signal.SIGCONT)
         process.wait()
-    return cluster, client, process.returncode
+    return cluster, client, process.returncode, path
 
 
 def test_concurrent_restores_suspend_the_delivery(create_cluster, tmp_path, capfd):
-    cluster, client, exit_status = run_overlapping_restores(create_cluster, tmp_path / "backup",
-                                                            deletes_copy=False)
+    cluster, client, exit_status, path = run_overlapping_restores(
+        create_cluster, tmp_path / "backup", deletes_copy=False)
     client.delete("/copy")
     cluster.run("garbage", "enable", "--delay", 0)
     assert drain_garbage(cluster, client) == []
     assert exit_status == 1
     messages = capfd.readouterr().err
-    assert "/copy" in messages and LAST_PATH in messages
+    assert "/copy" in messages and f'"{path}"' in messages
     cluster.run("garbage", "resume", "shared-locations")
     assert_each_object_is_live_or_delivered(cluster, client, range(FILE_COUNT))
 
 
 def test_copy_deleted_during_a_concurrent_restore_frees_nothing(create_cluster, tmp_path):
-    cluster, client, exit_status = run_overlapping_restores(create_cluster, tmp_path / "backup",
-                                                            deletes_copy=True)
+    cluster, client, exit_status, _ = run_overlapping_restores(
+        create_cluster, tmp_path / "backup", deletes_copy=True)
     assert exit_status == 0
     assert list_suspensions(cluster) == []
     assert_each_object_is_live_or_delivered(cluster, client, range(FILE_COUNT))
@@ -73,13 +86,13 @@ def measure_delivery_delay_s(cluster, client, path, *commands):
 
 def test_delay_starts_at_the_delete_of_the_last_copy(create_cluster, tmp_path):
     delay_s = 4
-    cluster, client, _ = run_overlapping_restores(create_cluster, tmp_path / "backup",
-                                                  deletes_copy=False)
+    cluster, client, _, path = run_overlapping_restores(
+        create_cluster, tmp_path / "backup", deletes_copy=False)
     cluster.run("garbage", "enable", "--delay", delay_s)
     client.delete("/copy")
     time.sleep(delay_s + 1)
     resumption = "resume shared-locations"
-    assert measure_delivery_delay_s(cluster, client, LAST_PATH, resumption) >= delay_s
+    assert measure_delivery_delay_s(cluster, client, path, resumption) >= delay_s
 
 
 @pytest.mark.parametrize("first_path, last_path", [("/a/f", "/b/f"), ("/b/f", "/a/f")])

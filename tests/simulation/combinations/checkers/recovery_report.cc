@@ -27,6 +27,10 @@ class RecoveryReportChecker final : public Feature {
 
   void RecordPaths(const ShardView& before, const ShardView& after) {
     const bool is_recovering = !recoveries_->current().lost_states.empty();
+    for (const auto& [id, entry] : before.entries) {
+      if (is_recovering && !before.is_offline() && !after.entries.contains(id))
+        departed_ids_.insert(id);
+    }
     for (const auto& [id, entry] : after.entries) {
       if (is_recovering) surviving_ids_.insert(id);
       if (!before.is_offline() && placements_[id].path != entry.path)
@@ -47,12 +51,15 @@ class RecoveryReportChecker final : public Feature {
       if (!world_.has_wrong_clock) CheckLostFiles(recovery, lost, loss_start);
     }
     surviving_ids_.clear();
+    departed_ids_.clear();
   }
 
   // A later run of the command lists what the shard has by then.
   void CheckDirectories(const ShardView& repaired, const RecoveryRecord::ReportedShard& reported) {
     for (const auto& [id, entry] : world_.observer().shards().at(repaired.id).entries) {
-      if (!repaired.entries.contains(id) || repaired.entries.at(id).path != entry.path) continue;
+      if (!repaired.entries.contains(id) || repaired.entries.at(id).path != entry.path ||
+          departed_ids_.contains(id))
+        continue;
       const auto has_entry = [&path = entry.path](const std::string& directory) {
         return HasPathPrefix(path, directory);
       };
@@ -85,6 +92,8 @@ class RecoveryReportChecker final : public Feature {
   RecoveryLog* recoveries_ = nullptr;
   std::map<EntryId, Placement> placements_;
   std::set<EntryId> surviving_ids_;
+  // These have left a shard during the recovery, and may have returned after its report.
+  std::set<EntryId> departed_ids_;
 };
 
 const FeatureRegistration<RecoveryReportChecker> kRegistration("check_recovery_report", 1);
