@@ -21,6 +21,12 @@ The id travels outside the logged command, and the leader copies it in only from
 **Not covered.** With all 64 suspensions of a shard in use, `garbage resume` cannot take one over, and searches under the restore's own. The fence then ends only after that search. Restores take at most 49, so this
 needs 15 killed `garbage resume` commands.
 
+## The last backlog of a disabled queue
+
+One of 220 new combination seeds restored a file whose data had been freed, without any lapse. The restore checked the deliveries, a collector then emptied the disabled queue, and the restore's next request found
+it off and empty. For such a queue it checked only the settings under its suspension. **It now repeats the check of the deliveries there in every case.** `RestoreNoticesTheDeliveryOfTheLastBacklog` stalls
+the restore after each of its first 30 replies in turn, and fails without that.
+
 ## Two deleted copies
 
 Each delete queued the location, and the first entry was delivered one delay after the first delete. The search that ends a suspension now keeps one entry of each location.

@@ -89,7 +89,9 @@ Status RestoreGuard::RunUnderSuspension(std::string_view restore_name, bool expe
   RIDGEWAY_ASSIGN_OR_RETURN(suspension,
                             RestoreSuspension::BeginForRestore(session_, reason_prefix));
   suspension_ = std::move(suspension);
-  Status status = may_deliver_ ? CheckBackupIsRestorable() : CheckQueueHasStayedOff();
+  Status status = may_deliver_ ? Status() : CheckQueueHasStayedOff();
+  // A queue that is off and empty may have delivered its last backlog since the first check.
+  if (status.ok()) status = CheckBackupIsRestorable();
   if (!status.ok()) {
     if (suspension_->reason() != kRestoreOverflowSuspension)
       WarnIfStillSuspended(suspension_->reason(), suspension_->End());

@@ -45,6 +45,53 @@ TEST(CombinationRegressionTest, RestoreOntoAnotherFileLeaksNoObject) {
   EXPECT_EQ(RunCombination(1, {.required_features = {"garbage"}, .script = script}).failure, "");
 }
 
+void CollectGarbage(World& world, Actor& actor) {
+  const CallRecord read = World::AwaitCall(actor, [&](const auto& done) {
+    world.clients().StartCall(
+        {"read_garbage"}, done,
+        [](AsyncClient& client, const auto& callback) { client.ReadGarbage(100, callback); });
+  });
+  if (!read.status.ok() || read.GetValue<GarbageBatch>().locations.empty()) return;
+  World::AwaitCall(actor, [&](const auto& done) {
+    world.clients().StartCall({"acknowledge_garbage"}, done,
+                              [&](AsyncClient& client, const auto& callback) {
+                                client.AcknowledgeGarbage(read.GetValue<GarbageBatch>(), callback);
+                              });
+  });
+}
+
+// A collector empties a disabled queue while the restore is paused after each of its replies in
+// turn.
+TEST(CombinationRegressionTest, RestoreNoticesTheDeliveryOfTheLastBacklog) {
+  const auto script = [](World& world, Actor& actor) {
+    for (int pause_count = 1; pause_count <= 30 && !world.has_failed(); ++pause_count) {
+      const std::string path = fmt::format("/file{}", pause_count);
+      const std::string backup = world.CreateFileName();
+      RunSuccessfully(world, actor, "garbage enable --delay 0");
+      World::AwaitCall(actor, [&](const auto& done) {
+        world.clients().CreateFile(path, /*replaces=*/false, /*padding_count=*/0, done);
+      });
+      RunSuccessfully(world, actor, "backup " + backup);
+      DeleteFile(world, actor, path);
+      RunSuccessfully(world, actor, "garbage disable");
+      int reply_count = 0;
+      world.simulator().GetNetwork().SetFilter([&](const Message& message) {
+        if (message.kind != MessageKind::kClientReply || ++reply_count != pause_count) return true;
+        world.simulator().GetNetwork().StallDelivery(message.destination, 40ms);
+        world.simulator().Schedule(0ns, [&] {
+          world.StartActor([&](Actor& collector) { CollectGarbage(world, collector); });
+        });
+        return true;
+      });
+      world.RunCommand(actor, fmt::format("restore --threads 1 --path {} {}", path, backup));
+      world.simulator().GetNetwork().SetFilter(nullptr);
+      actor.Sleep(100ms);
+      CollectGarbage(world, actor);
+    }
+  };
+  EXPECT_EQ(RunCombination(1, {.script = script}).failure, "");
+}
+
 // A random sweep is rarely slower than a whole restore.
 TEST(CombinationRegressionTest, SweepFailsIfARestoreFollowsItsCut) {
   const auto script = [](World& world, Actor& actor) {
