@@ -13,6 +13,6 @@ Three nodes ran `peak` at 3,000 operations/s for 61 minutes, with no failed requ
 
 The maximum of the samples, two minutes apart, was 332 MiB. No test covers the sum.
 
-**At a constant count.** That run had 190 writes a second, and a namespace that grew. `bench/steady_writes.py` made 36 million writes in an hour on a million entries: creates, updates, renames, deletes and removals of trees, with a collector
+**At a constant count.** That run had 190 writes a second, and a namespace that grew. `bench/steady_writes.py` made 47 million writes in 79 minutes on a million entries: creates, updates, renames, deletes and removals of trees, with a collector
 and a new client for each 10,000 writes. From the fifth minute on, the disk use was 221 to 350 MiB, and the resident size 106 to 110 MiB. Open files and threads were constant. The one suspect was the number of memory mappings, which rose from
 205 to 219 in 23 minutes, and then stayed within 220. So nothing needed a change. A stalled follower and an upgrade were not part of the run.

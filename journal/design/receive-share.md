@@ -57,4 +57,6 @@ Failed lookups and answers a second, on four seeds, with 3,600/s as the capacity
 | **The oldest first** | 64 to 206; 4,453 to 4,682 | 1,235 to 2,258; 3,455 to 3,862 |
 | That, and the node answers small frames of overdue lookups like new ones | 47 to 342; 4,096 to 4,539 | 1,851 to 3,029; 2,659 to 3,065 |
 
-The last looked best on one larger run, with 31 failures against 301, and was nearly kept. The same order for writes changed nothing in `KnownIssueSuddenOverloadFailsWritesUntilTheBalancerActs`.
+The three real nodes of two threads then failed no request in two runs at 65,000/s, against 3,026 and 6,000 before. Other changes of the client came between those builds too.
+
+The last row looked best on one larger run, with 31 failures against 301, and was nearly kept. The same order for writes changed nothing in `KnownIssueSuddenOverloadFailsWritesUntilTheBalancerActs`.
