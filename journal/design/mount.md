@@ -76,7 +76,7 @@ The next step would be several loops, or FUSE over io_uring.
 `ls -lU` cannot be both fast and linearizable: it calls `stat` for one name after the other, and each answer must come from a read that starts after its call. So the default makes 2,500 round trips
 a second, and only `--file-ttl` uses the listing's attributes. The target of 5 s for 1M entries is missed either way; on that host tmpfs missed it too.
 
-Creates in one directory are slower than `ceph-fuse`'s. The kernel holds the directory's lock during each, and ours is durable and exclusive when it returns.
+Creates in one directory were slower than `ceph-fuse`'s, because the kernel holds the directory's lock during each. [The mount's speed](mount-speed.md) has the later work.
 
 ## Open
 
