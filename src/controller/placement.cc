@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 
 #include "controller/placement_model.h"
 
@@ -16,9 +17,9 @@ using Node = PlacementModel::Node;
 constexpr size_t kLargeClusterNodeCount = 32;
 constexpr size_t kLargeControllerVoterCount = 5;
 
-// Shards are added when one nears the size limit and none has room for much of it.
-constexpr uint64_t kFullShardEntryCount = 16'000'000;
-constexpr uint64_t kMaxDestinationEntryCount = 8'000'000;
+// Shards are added at this mean size. Filling them copies up to half of the namespace, and each
+// costs its nodes CPU time at any rate. See journal/design/shard-growth.md.
+constexpr uint64_t kMaxMeanShardEntryCount = 32'000'000;
 
 // A node sheds a replica above the high watermark, and takes an optional one only if it stays below
 // the low watermark. The gap keeps replicas from moving back.
@@ -205,16 +206,16 @@ void AddShards(PlacementModel& model, const PlacementInput& input) {
     return;
   }
   if (shard_count == 0 || node_count == 0) return;
-  const auto [smallest, largest] = std::minmax_element(
-      input.groups.begin() + 1, input.groups.end(),
-      [](const auto& left, const auto& right) { return left.entry_count < right.entry_count; });
-  if (largest->entry_count >= kFullShardEntryCount &&
-      smallest->entry_count >= kMaxDestinationEntryCount) {
+  // Unlike the largest shard, the mean falls as soon as shards are added, before they are filled.
+  uint64_t entry_count = 0;
+  for (const PlacementGroup& shard : std::span(input.groups).subspan(1)) {
+    entry_count += shard.entry_count;
+  }
+  if (entry_count >= shard_count * kMaxMeanShardEntryCount) {
     // Shards have equal sizes, so the load is even only if each node leads as many.
     const size_t shards_per_node = (shard_count + shard_count / 4) / node_count + 1;
     model.CreateShards(shards_per_node * node_count - shard_count,
-                       fmt::format("shard {} had {} entries, and the smallest shard {}",
-                                   largest->id, largest->entry_count, smallest->entry_count));
+                       fmt::format("{} shards had {} entries", shard_count, entry_count));
   }
 }
 

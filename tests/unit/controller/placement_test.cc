@@ -211,7 +211,7 @@ TEST_F(PlacementTest, ShardsOfALeaderShareAFollowerAsTheNamespaceGrows) {
     AddNodes(node_count, domain_count);
     for (int step = 0; step < 5; ++step) {
       RunUntilQuiet();
-      for (PlacementGroup& group : input_.groups) group.entry_count = 16'000'000;
+      for (PlacementGroup& group : input_.groups) group.entry_count = 32'000'000;
     }
     ExpectEvenSpread(2);
     if (domain_count != 1) ExpectDistinctDomains();
@@ -429,11 +429,23 @@ TEST_F(PlacementTest, RebalancesOnlyAStableCluster) {
 TEST_F(PlacementTest, AddsAShardForEachNodeOnlyWhenNoneHasRoom) {
   AddNodes(3);
   RunUntilQuiet();
-  input_.groups[1].entry_count = 18'000'000;
+  input_.groups[1].entry_count = 36'000'000;
   EXPECT_EQ(RunUntilQuiet(), 0);
-  input_.groups[2].entry_count = input_.groups[3].entry_count = 12'000'000;
+  input_.groups[2].entry_count = input_.groups[3].entry_count = 29'000'000;
+  EXPECT_EQ(RunUntilQuiet(), 0);
+  input_.groups[2].entry_count = input_.groups[3].entry_count = 30'000'000;
   EXPECT_EQ(RunUntilQuiet(), 3);
   EXPECT_THAT(input_.groups, SizeIs(7));
+}
+
+// During an import, the old shards gain entries as fast as they hand them to the new ones.
+TEST_F(PlacementTest, AddsNoShardWhileTheNewOnesAreFilled) {
+  AddNodes(3);
+  RunUntilQuiet();
+  for (size_t index = 1; index <= 3; ++index) input_.groups[index].entry_count = 33'000'000;
+  ASSERT_EQ(RunUntilQuiet(), 3);
+  for (size_t index = 4; index <= 6; ++index) input_.groups[index].entry_count = 20'000'000;
+  EXPECT_EQ(RunUntilQuiet(), 0);
 }
 
 TEST_F(PlacementTest, MovesAReplicaOffANodeThatIsShortOfMemory) {
