@@ -16,7 +16,7 @@ The kernel holds the directory's lock for `open` with `O_CREAT`. Under it were a
 
 With `default_permissions`, Linux calls `inode_permission` on the new inode after it has released the lock, and before `open` returns. FUSE then fetches expired attributes, and an error of that request fails the `open`.
 So that request waits for the write. A lookup of the name waits for the node's lock, so no other process sees the provisional inode. Three tests fail if the reply's attributes have a lifetime.
-This depends on the kernel, so one with an older protocol gets the reply after the write; that branch was not run. A failed create also fails each later `write` and `close`.
+This depends on the kernel, so one with an older protocol gets the reply after the write; that branch was tested only by forcing it. A failed create also fails each later `write` and `close`.
 
 The lookup's round trip is what remains under the lock. `mkdir`, `unlink` and `rename` have no later request that could carry their result.
 
@@ -34,7 +34,7 @@ reach the target, whatever the mount does. The mount's loop takes 11 µs, of whi
 | 16 or 32 replies for each hand-over to a thread | No change |
 | All replies from the loop | 35,000 to 41,000/s instead of 56,000 to 66,000 |
 
-On 26 cores that other jobs were using, the rate was 44,000 to 80,000/s, and the loop was busy for 60 to 70% of the time. The wrong guess was that all 64 calls move through the stages as one batch.
+On 26 cores that other jobs were using, the rate was 41,000 to 80,000/s, and the loop was busy for 50 to 70% of the time. The callers took up to twice the CPU time there, probably to wake other cores. The wrong guess was that all 64 calls move through the stages as one batch.
 At its best the loop took 8.4 µs, which bounds one loop at 120,000/s on that host. No quiet machine was measured.
 
 ## `ls -lU`
