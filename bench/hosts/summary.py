@@ -17,24 +17,25 @@ from .samples import SAMPLE_INTERVAL_S, Sample, format_cluster_sample
 Report = dict[str, Any]
 
 MIN_PROGRAM_SHARE = 0.02
+LISTED_HOST_COUNT = 4
 
 
 class Timeline:
     """The samples of all hosts."""
 
     def __init__(self, records: dict[str, HostRecords]) -> None:
-        self._samples: dict[str, list[list[Sample]]] = {"servers": [], "generators": []}
+        self._samples: dict[str, dict[str, list[Sample]]] = {"servers": {}, "generators": {}}
         self._cluster_samples: list[Sample] = []
         for name, host_records in records.items():
             self._cluster_samples += host_records.parse_json_lines("cluster.jsonl")
             for role, samples in self._samples.items():
                 if name in host_records.parse_json("host.json")[role]:
-                    samples.append(host_records.parse_json_lines("samples.jsonl"))
+                    samples[name] = host_records.parse_json_lines("samples.jsonl")
 
     def sum_by_host(self, role: str, begin: float, end: float) -> list[collections.Counter[str]]:
         """A sample counts with the part of its interval that is in the period."""
         sums = []
-        for samples in self._samples[role]:
+        for samples in self._samples[role].values():
             total: dict[str, Any] = collections.defaultdict(float)
             for previous, sample in zip(samples, samples[1:]):
                 overlap_s = min(end, sample["time"]) - max(begin, previous["time"])
@@ -60,9 +61,12 @@ class Timeline:
                 f"{name.removeprefix('program:')} {seconds / (end - begin):.1f}"
                 for name, seconds in total.most_common()
                 if name.startswith("program:") and seconds > min_program_s)
-            cores = {name: f"{total[name] / (end - begin):.1f} (at most "
-                           f"{max((host[name] for host in sums), default=0) / (end - begin):.1f})"
-                     for name in ("busy_s", "steal_s")}
+            cores = {}
+            for name in ("busy_s", "steal_s"):
+                highest = sorted(zip((host[name] for host in sums), self._samples[role]))[::-1]
+                cores[name] = f"{total[name] / (end - begin):.1f} (" + ", ".join(
+                    f"{host_name} {seconds / (end - begin):.1f}"
+                    for seconds, host_name in highest[:LISTED_HOST_COUNT]) + ")"
             yield (f"{len(sums)} {role}: busy cores {cores['busy_s']}, steal {cores['steal_s']}; "
                    f"{programs}; {total['dropped_datagrams']:.0f} dropped datagrams")
         total = self.sum_hosts("servers", begin, end)

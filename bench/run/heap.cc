@@ -13,17 +13,20 @@ const char* malloc_conf = "narenas:4,dirty_decay_ms:2000,thp:always,lg_extent_ma
 namespace ridgeway::bench {
 namespace {
 
-constexpr double kBytesPerClient = 32 << 10;  // Routes and pending calls.
-constexpr double kBytesPerRequest = 4;        // The ledger of writes, and the histograms.
+constexpr double kBytesPerClient = 32 << 10;   // Pending calls, and a small table of routes.
+constexpr double kEntriesPerRouteByte = 5000;  // A client's routes and locations of shards.
+constexpr double kBytesPerRequest = 4;         // The ledger of writes, and the histograms.
 constexpr double kMaxBytes = 512 << 20;
 constexpr size_t kBlockBytes = 1 << 20;
 
 }  // namespace
 
-void PrefaultHeap(uint64_t client_count, double request_count) {
+void PrefaultHeap(uint64_t client_count, double request_count, uint64_t entry_count) {
   if (!SetAllocatorDecayTime(std::nullopt)) return;
+  const double client_bytes =
+      kBytesPerClient + static_cast<double>(entry_count) / kEntriesPerRouteByte;
   const double bytes =
-      kBytesPerClient * static_cast<double>(client_count) + kBytesPerRequest * request_count;
+      client_bytes * static_cast<double>(client_count) + kBytesPerRequest * request_count;
   const std::vector<std::string> blocks(
       static_cast<size_t>(std::min(bytes, kMaxBytes)) / kBlockBytes, std::string(kBlockBytes, 'x'));
 }

@@ -90,8 +90,10 @@ class Runner {
     if (is_pinned) generator->InhibitHalts();
     const std::unique_ptr<Workload> workload = create_workload(*generator);
     RIDGEWAY_RETURN_IF_ERROR(workload->Prepare());
-    PrefaultHeap(clients.size(), generator->GetRateShare(EstimateRequestRate(options_)) *
-                                     ToSeconds(plan_.duration()));
+    PrefaultHeap(
+        clients.size(),
+        generator->GetRateShare(EstimateRequestRate(options_)) * ToSeconds(plan_.duration()),
+        options_.entry_count);
     ++shared_.prepared_count;
     while (shared_.start_time_ns == 0) generator->RunLoopFor(kPollInterval);
     generator->Run(TimePoint(Duration(shared_.start_time_ns)),

@@ -93,3 +93,16 @@ On the 48 remaining hosts, `du /` took 1.7 s, and `find / --server 17` 4.4 s for
 Clients have since learned a shard's new replicas from their first hedge. That was tested only in the simulator, whose network has no queues.
 
 9. On the small cluster, do the timeouts end after a silent loss of a domain, and does the later code still fail no request?
+
+Commit aac6cc91, which also sends a peer's messages in bundles. 12 servers and 8 generators of 5 cores, 48M entries, 240,000/s for 120 s, 25,000 clients. The domain was lost after 31 s, and rebuilt 43 s later.
+These hosts were the worst so far: 18% steal time on the servers, and up to 2.9 cores on one.
+
+| Seconds | Echo p99 | Lookup p99 | |
+| --- | --- | --- | --- |
+| 0 to 30 | 92, 55, 50 | 150, 84, 75 | Before the fault. The cold clients' first window now met the lookups' SLO, with 627 routes |
+| 30 to 80 | 57 to 133 | 220 to 392 | Until the rebuild ended |
+| 80 to 90 | 39 | 78 | **The tail ends with the rebuild,** which it had not done before. This is one window |
+| 90 to 120 | 172 to 252 | 780 to 2,533 | **2 of the run's 28.8M requests failed** |
+
+Both failures were timeouts on one generator, from which the hypervisor then withheld 2.6 cores, and whose 3,125 clients were up to 1.4 s late. On the other seven, the slowest request of the whole run took 2.3 s, and 4.6% had a timeout.
+Why a delay of 1.4 s became one of 10 s is not traced; those clients had 3.5 times the timeouts, which their retry budgets then limit. So one starved generator can fail a run, and the summary now names the hosts with the most steal time.
