@@ -20,7 +20,9 @@ A retry always gets the notice. Of first attempts one in 16 does, because a lead
 
 A hedge that brings a new leader is refunded: a lost host led many shards, and each costs one hedge. And a lookup's second hedge may now go to a slow replica, which can be the last one that works.
 
-`ReaderFailoverTest` shows both cases in the simulator. This was not measured on separate machines.
+An idle client hedges through a relay, whose refusal has the location. That hedge was not refunded at first, which one seed of 40 showed.
+
+`ReaderFailoverTest` shows both cases in the simulator, and passes with 300 seeds. This was not measured on separate machines.
 
 ## What remains
 
