@@ -68,6 +68,11 @@ The slowest write beside a dead host, simulated with four seeds. The simulated d
 | 1.15 s | 11 to 34 writes timed out | 7.1 to 7.8 s |
 | 2.2 s | 74 to 186 timed out | 27 to 85, in three seeds |
 
+## A repair that chose the dead host
+
+With 30 seeds in place of 2, the tests beside a dead host failed in 9 of 90 runs. The two nodes of that host were marked down one check apart, and the early repair of the first chose the second. That move then waited for
+its timeout of 20 s. A destination that is down now counts as stalled at once.
+
 ## What remains
 
 - The copies of datagrams need the same verdict as a handover. With four busy processes on the nodes' four cores, 245 requests failed. That run preceded the change for starved peers.

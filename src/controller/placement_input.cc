@@ -86,6 +86,11 @@ PlacementInput BuildPlacementInput(const ClusterMap& map, const PlacementSources
         .stalled_nodes = std::move(diverged_nodes[id])});
     group.stalled_nodes.insert(group.stalled_nodes.end(), conflicting_nodes.begin(),
                                conflicting_nodes.end());
+    // The nodes of a dead host go down one by one, so a repair may have chosen the next of them.
+    for (const NodeId target : group.target_voters) {
+      const pb::NodeRecord* node = map.FindNode(target);
+      if (node != nullptr && !node->up()) group.stalled_nodes.push_back(target);
+    }
     // A replacement that does not end is a stalled move.
     const NodeId incoming = record.observed().replacement().incoming();
     if (std::ranges::count(group.target_voters, incoming) > 0) std::erase(group.voters, incoming);

@@ -26,6 +26,12 @@ TEST(PlacementInputTest, NodeWithADivergedReplicaIsAStalledDestination) {
   EXPECT_THAT(BuildGroup({}, report).stalled_nodes, testing::ElementsAre(4));
 }
 
+TEST(PlacementInputTest, NodeThatIsDownIsAStalledDestination) {
+  pb::GroupRecord group;
+  group.add_target_voters(4);
+  EXPECT_THAT(BuildGroup(group, {}).stalled_nodes, testing::ElementsAre(4));
+}
+
 TEST(PlacementInputTest, IncomingVoterIsStillADestination) {
   pb::GroupRecord group;
   for (const NodeId node : {1, 2, 4}) group.add_target_voters(node);
