@@ -61,7 +61,7 @@ Each row is the first failing seed of the combinations with `--with clones garba
 The rule that a restore keeps its suspension until its end existed already, and got no new bug. With clones, the combinations found no freed live object. They found a [stale link in a recovery](../bugs/recovery-keeps-a-renamed-link.md),
 a crash of `find` after a stale route, and a change that the feed reported twice: a repeated mark was first a write without a new version. It now raises the version, as each update does.
 
-One gap remains in the feed. If a rename between shards inherits the mark, its change has the entry from before that.
+They also found [two bugs of the feed and of quotas](../bugs/found-by-combinations-with-clones.md). After those fixes, 250 seeds with clones, the queue, the trash and a lost majority passed.
 
 ## Speed
 
