@@ -27,6 +27,14 @@ One of 220 new combination seeds restored a file whose data had been freed, with
 it off and empty. For such a queue it checked only the settings under its suspension. **It now repeats the check of the deliveries there in every case.** `RestoreNoticesTheDeliveryOfTheLastBacklog` stalls
 the restore after each of its first 30 replies in turn, and fails without that.
 
+## Open: a killed restore's file that is deleted while the queue is off
+
+One of 170 further seeds delivered a location 54.6 s after its last release, with a delay of 60 s. The location was queued, a restore created its file and ended without its final search, and the file was deleted
+while the queue was off. That delete queued nothing, and the later `garbage resume` found no owner, so the first entry stayed with its old date. A restore that completes removes such entries by its list of created files.
+
+No existing file loses data. A reader of the deleted file can, and by reading so can a restore of a backup that has the file, since the entry is older than that backup's position. Two fixes were considered and not built:
+a shard could go on queueing while it has a restore's suspension, or a takeover could date the backlog again. Either changes a logged result.
+
 ## Two deleted copies
 
 Each delete queued the location, and the first entry was delivered one delay after the first delete. The search that ends a suspension now keeps one entry of each location.

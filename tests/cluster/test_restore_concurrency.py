@@ -153,6 +153,24 @@ def test_killed_restore_keeps_its_copy_of_a_restored_file(create_cluster, tmp_pa
     assert drain_garbage(cluster, client) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier entry stays")
+def test_file_of_a_killed_restore_that_is_deleted_with_the_queue_off(create_cluster, tmp_path):
+    cluster, client = create_source(create_cluster, file_count=FILE_COUNT)
+    cluster.run("backup", tmp_path / "backup")
+    client.remove_tree("/team", permanent=True)
+    process = start_stopped_restore(cluster, client, tmp_path / "backup")
+    process.kill()
+    process.wait()
+    cluster.run("garbage", "disable")
+    (entry,) = client.list("/team/data", limit=1)
+    client.delete(f"/team/data/{entry.name}")
+    cluster.run("garbage", "enable", "--delay", 0)
+    (reason,) = list_suspensions(cluster)
+    cluster.run("garbage", "resume", reason)
+    is_delivered = entry.locations[0].object in drain_garbage(cluster, client)
+    assert not is_delivered
+
+
 def stop_within_a_batch(process, client):
     """Lets the stopped restore `process` advance until it has sent only a part of a batch."""
     while process.poll() is None:
