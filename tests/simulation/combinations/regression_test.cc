@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "cli/garbage/sweep.h"
@@ -19,6 +20,15 @@ void RunSuccessfully(World& world, Actor& actor, const std::string& command_line
 
 void DeleteFile(World& world, Actor& actor, const std::string& path) {
   World::AwaitCall(actor, [&](const auto& done) { world.clients().Delete(path, done); });
+}
+
+// Returns the command that recovers `groups` and each shard that does not serve.
+std::string FormatRecoveryCommand(World& world, std::vector<GroupId> groups) {
+  for (const auto& [id, shard] : world.observer().shards()) {
+    if (!world.observer().IsServing(id)) groups.push_back(id);
+  }
+  return fmt::format("admin recover-shard {} --accept-data-loss --allow-empty",
+                     fmt::join(groups, " "));
 }
 
 TEST(CombinationRegressionTest, RestoreOntoAnotherFileLeaksNoObject) {
@@ -182,15 +192,81 @@ TEST(CombinationRegressionTest, ControllerIsRecoveredFromAReplacedVoter) {
     world.faults().ReinstateNode(survivor);
     actor.Sleep(3s);
 
-    std::vector<GroupId> groups = {kControllerGroup};
-    for (const auto& [id, shard] : world.observer().shards()) {
-      if (!world.observer().IsServing(id)) groups.push_back(id);
-    }
-    RunSuccessfully(world, actor,
-                    fmt::format("admin recover-shard {} --accept-data-loss --allow-empty",
-                                fmt::join(groups, " ")));
+    RunSuccessfully(world, actor, FormatRecoveryCommand(world, {kControllerGroup}));
   };
   EXPECT_EQ(RunCombination(1, {.script = script}).failure, "");
+}
+
+// A shard starts with an empty trash root and no suspension. Its first migration brings one.
+TEST(CombinationRegressionTest, ShardAddedDuringARecoveryIsSuspendedBeforeItHasFiles) {
+  const auto script = [](World& world, Actor& actor) {
+    RunSuccessfully(world, actor, "garbage enable --delay 3600");
+    RunSuccessfully(world, actor, "admin balancer off");
+    RunSuccessfully(world, actor, "mkdir /tree");
+    RunSuccessfully(world, actor, "create /tree/first --location 2:1");
+    RunSuccessfully(world, actor, "create /tree/second --location 2:1");
+    actor.Sleep(1s);
+    std::set<size_t> lost_indexes = world.FindVoterIndexes(kFirstShard);
+    lost_indexes.erase(lost_indexes.begin());
+    for (const size_t index : lost_indexes) world.faults().RetireNode(index);
+    actor.Sleep(3s);
+    const std::set<size_t> controller_indexes = world.FindVoterIndexes(kControllerGroup);
+    const size_t lost_voter_count = std::ranges::count_if(
+        controller_indexes, [&](size_t index) { return lost_indexes.contains(index); });
+    const bool is_controller_lost = 2 * lost_voter_count > controller_indexes.size();
+    const std::string recovery = FormatRecoveryCommand(
+        world, is_controller_lost ? std::vector{kControllerGroup} : std::vector<GroupId>());
+    const CommandRecord first_run = world.RunCommand(actor, recovery);
+    ASSERT_TRUE(first_run.HasError("share a location")) << first_run.errors;
+
+    const auto& shards = world.observer().shards();
+    const ShardId new_shard = shards.rbegin()->first + 1;
+    for (const size_t index : lost_indexes) {
+      world.cluster().GetMachine(index).GetDisk().Erase();
+      world.faults().ReinstateNode(index);
+    }
+    while (world.cluster().GetNodeCount() < World::kMaxNodeCount) world.cluster().AddNode();
+    const auto has_timed_out = world.CreateTimeout(120s);
+    while (!world.observer().IsServing(new_shard) && !has_timed_out()) actor.Sleep(100ms);
+    RunSuccessfully(world, actor, fmt::format("admin migrate /tree --to {}", new_shard));
+    ASSERT_TRUE(shards.contains(new_shard));
+    EXPECT_FALSE(shards.at(new_shard).garbage.suspensions().empty());
+
+    DeleteFile(world, actor, "/tree/second");
+    RunSuccessfully(world, actor, recovery);
+  };
+  EXPECT_EQ(RunCombination(1, {.script = script}).failure, "");
+}
+
+// The migration that removes a rename's boundary merges it in the step of its commit.
+TEST(CombinationRegressionTest, RenamedDirectoryMergesIntoASealedTree) {
+  const auto script = [](World& world, Actor& actor) {
+    RunSuccessfully(world, actor, "admin balancer off");
+    for (const char* path : {"/sealed", "/source", "/source/child"})
+      RunSuccessfully(world, actor, fmt::format("mkdir {}", path));
+    RunSuccessfully(world, actor, "admin migrate /sealed --to 2");
+    RunSuccessfully(world, actor, "admin migrate /source/child --to 3");
+    World::AwaitCall(actor, [&](const auto& done) {
+      world.clients().Rename("/source", "/sealed/moved", /*replaces=*/false, done);
+    });
+    const CallRecord seal = World::AwaitCall(actor, [&](const auto& done) {
+      world.clients().StartCall(
+          {"seal_tree", "/sealed"}, done,
+          [](AsyncClient& client, const auto& callback) { client.SealTree("/sealed", callback); });
+    });
+    ASSERT_TRUE(seal.status.ok()) << seal.status.ToString();
+    const auto is_merged = [&] {
+      return std::ranges::any_of(world.observer().shards().at(2).entries, [](const auto& item) {
+        return item.second.path == "/sealed/moved/child";
+      });
+    };
+    ASSERT_FALSE(is_merged());
+    const auto has_timed_out = world.CreateTimeout(60s);
+    while (!is_merged() && !has_timed_out()) actor.Sleep(100ms);
+    EXPECT_TRUE(is_merged());
+  };
+  EXPECT_EQ(
+      RunCombination(1, {.required_features = {"dataset_versions"}, .script = script}).failure, "");
 }
 
 }  // namespace

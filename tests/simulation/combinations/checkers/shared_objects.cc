@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "base/trash_path.h"
 #include "simulation/combinations/feature.h"
 #include "simulation/combinations/models/recovery_log.h"
@@ -26,10 +28,19 @@ class SharedObjectChecker final : public Feature {
     }
   }
 
+  // A new shard has only its empty trash root. It inherits the suspension with its first migration.
+  static bool CanHaveGarbage(const ShardView& shard) {
+    const auto is_trash_root = [&](const pb::Partition& partition) {
+      return partition.route().directory_id() == GetTrashRootId(shard.id);
+    };
+    return !std::ranges::all_of(shard.partitions, is_trash_root) || !shard.entries.empty() ||
+           shard.garbage.location_count() > 0 || shard.candidate_count > 0;
+  }
+
   void CheckSuspension(const ShardView& before, const ShardView& after) {
     if (before.is_offline() && !after.is_offline() && after.garbage.settings().version() > 0)
       recovered_paths_ = world_.observer().FindSharedObjects();
-    if (is_recovery_waiting_ && !after.partitions.empty() && after.garbage.suspensions().empty()) {
+    if (is_recovery_waiting_ && CanHaveGarbage(after) && after.garbage.suspensions().empty()) {
       world_.Fail("shard {} delivers garbage, although the recovery has found shared locations",
                   after.id);
     }
