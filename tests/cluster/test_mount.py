@@ -194,6 +194,12 @@ def bound_store(tmp_path):
     unmount(paths[1])
 
 
+def read_single_object(tmp_path):
+    """bindfs only renames an unlinked file that is open, until the asynchronous release."""
+    wait_until(lambda: len(list_objects(tmp_path)) == 1, "the removal of the staging files")
+    return list_objects(tmp_path)[0].read_bytes()
+
+
 @pytest.mark.parametrize("has_unnamed_files", [False, True])
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
 def test_killed_mount_leaves_the_former_contents(create_mount, other_mount, client, tmp_path,
@@ -211,7 +217,7 @@ def test_killed_mount_leaves_the_former_contents(create_mount, other_mount, clie
     if signal_number == signal.SIGKILL:
         freed_count = free_abandoned_objects(client, FsspecObjectStore(tmp_path / "objects"), 0)
         assert freed_count == 1 or has_unnamed_files
-    assert [path.read_bytes() for path in list_objects(tmp_path)] == [b"old"]
+    assert read_single_object(tmp_path) == b"old"
 
 
 def test_removal_of_a_staged_object_fails_its_publication(create_mount, client, tmp_path,
@@ -224,7 +230,7 @@ def test_removal_of_a_staged_object_fails_its_publication(create_mount, client, 
     with expect_errno(errno.EIO):
         file.close()
     assert (mount / "file").read_bytes() == b"old"
-    assert [path.read_bytes() for path in list_objects(tmp_path)] == [b"old"]
+    assert read_single_object(tmp_path) == b"old"
 
 
 def test_appends_cost_their_own_bytes(mount, client, directory, tmp_path):
