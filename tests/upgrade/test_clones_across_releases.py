@@ -1,5 +1,8 @@
 """Shared files with nodes and clients of the previous release."""
 
+import pytest
+
+from expected_failure import convert_setup_assertions
 from local_cluster import wait_until
 from mixed_cluster import CURRENT, PREVIOUS, run_previous_cluster
 from test_attributes_across_releases import evaluate, start_client
@@ -39,3 +42,15 @@ def test_old_clients_cannot_free_shared_data(tmp_path):
         cluster.run("restore", "--merge", tmp_path / "backup")
         assert cluster.run_json("garbage", "sweep") == {"candidate_count": 2, "queued_count": 0}
         cluster.assert_equal_replicas()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 ignores is_shared")
+def test_previous_import_fails_or_keeps_the_mark(tmp_path):
+    line = b'{"path": "/file", "locations": [[7, 1]], "is_shared": true}\n'
+    with convert_setup_assertions(), run_previous_cluster(tmp_path / "cluster") as cluster:
+        cluster.restart_nodes(cluster.get_node_numbers(), CURRENT)
+        cluster.wait_for_newest_feature_version()
+        result = cluster.run("import", "-", stdin=line, expected_status=None,
+                             program=PREVIOUS.get_program_path("ridgeway"))
+        export = cluster.run("export", "/").stdout
+    assert result.returncode != 0 or "is_shared" in export
