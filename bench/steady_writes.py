@@ -12,6 +12,7 @@ import os
 import random
 import time
 from pathlib import Path
+from typing import Sequence
 
 import ridgeway
 
@@ -28,7 +29,7 @@ def generate_locations() -> list[tuple[int, int]]:
     return [(server, random.getrandbits(48)) for server in random.sample(range(900), 3)]
 
 
-def raise_first_error(results: list[object]) -> None:
+def raise_first_error(results: Sequence[object]) -> None:
     for result in results:
         if isinstance(result, Exception):
             raise result

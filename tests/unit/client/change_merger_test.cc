@@ -45,6 +45,7 @@ std::vector<std::string> MergePaths(ChangeMerger& merger, std::string_view path 
   std::vector<Change> changes;
   EXPECT_TRUE(merger.MergeChanges(path, limit, changes).ok());
   std::vector<std::string> paths;
+  paths.reserve(changes.size());
   for (const Change& change : changes) paths.push_back(change.path);
   return paths;
 }
