@@ -111,6 +111,7 @@ def run_lifecycle_clients(cluster: MixedCluster) -> Iterator[list[float]]:
     with contextlib.ExitStack() as stack:
         processes = {release: stack.enter_context(start_lifecycle_client(cluster, release))
                      for release in RELEASES}
+        cluster.is_under_load = True
         yield refusal_times_s
         models = {}
         for release, process in processes.items():
@@ -118,6 +119,7 @@ def run_lifecycle_clients(cluster: MixedCluster) -> Iterator[list[float]]:
             assert process.returncode == 0, f"the client of the {release.name} release has failed"
             models[release] = json.loads(output)
             refusal_times_s += models[release]["unconfirmed_refusal_times_s"]
+    cluster.is_under_load = False
     with ridgeway.Client(cluster.config_path, timeout=60) as client:
         for release, model in models.items():
             assert model["refusal_count"] and model["trashed_trees"] and model["released_objects"]

@@ -17,6 +17,9 @@ from local_cluster import BUILD_DIRECTORY, LocalCluster, reserve_ports, wait_unt
 
 # The node numbers of each failure domain.
 FAILURE_DOMAINS = [(1, 2), (3, 4), (5, 6)]
+SETTLING_TIMEOUT_S = 120
+# `settled` excuses a node of the current release that has declined a leadership for this long.
+LEADERSHIP_RETURN_TIMEOUT_S = 10
 
 
 @dataclasses.dataclass(frozen=True)
@@ -33,12 +36,25 @@ CURRENT = Release("current", BUILD_DIRECTORY)
 RELEASES = [PREVIOUS, CURRENT]
 
 
+def is_fully_replicated(status: Any) -> bool:
+    """Checks what `settled` implies, except that each shard has its preferred leader."""
+    domains = {node["id"]: node["failure_domain"] for node in status["nodes"]}
+    expected_domains = sorted(set(domains.values()))
+    return (status["serving"] and status["controller"]["available"]
+            and all(node["state"] == "up" for node in status["nodes"])
+            and len(status["shards"]) >= len(domains) == sum(map(len, FAILURE_DOMAINS))
+            and all(not group["learners"] and not group["lagging_replicas"]
+                    and sorted(domains.get(node_id, "") for node_id in group["replicas"])
+                    == expected_domains for group in [status["controller"], *status["shards"]]))
+
+
 class MixedCluster(LocalCluster):
     """`run` and `get_status` use the command line of the current build, as an upgrade does."""
 
     def __init__(self, directory: Path, base_port: int) -> None:
         super().__init__(directory, sum(map(len, FAILURE_DOMAINS)), base_port)
         self.releases: dict[int, Release] = {}
+        self.is_under_load = False
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def run_with(self, release: Release, *arguments: Any, program: str = "ridgeway",
@@ -129,9 +145,24 @@ class MixedCluster(LocalCluster):
         assert {number: process.returncode for number, process in self._processes.items()
                 if process.poll() is not None} == {}
 
-    def get_status(self) -> Any:
-        """Returns a settled status. One during a leader's transfer would lack some figures."""
-        return self.run_json("status", "--wait", "--timeout", 120)
+    def get_status(self, leadership_timeout_s: int = 0) -> Any:
+        """Returns a settled status. One during a leader's transfer would lack some figures.
+
+        A node of 0.2.0 declines leaderships while it lacks CPU time, and does not report that. So
+        with such nodes under load, full replication suffices after `leadership_timeout_s`.
+        """
+        if not self.is_under_load or PREVIOUS not in self.releases.values():
+            return self.run_json("status", "--wait", "--timeout", SETTLING_TIMEOUT_S)
+
+        def fetch_replicated_status() -> Any:
+            options = ["--wait", "--timeout", leadership_timeout_s] if leadership_timeout_s else []
+            result = self.run("status", "--json", *options, expected_status=None)
+            assert result.returncode == 0 or "unavailable" in result.stderr, result.stderr
+            status = result.stdout and json.loads(result.stdout)
+            return status if status and is_fully_replicated(status) else None
+
+        return wait_until(fetch_replicated_status, "each group has a leader and current replicas",
+                          SETTLING_TIMEOUT_S)
 
     def wait_until_settled(self) -> None:
         """Also waits until the controller has heard of each running process."""
@@ -139,7 +170,8 @@ class MixedCluster(LocalCluster):
 
         def is_settled() -> bool:
             self.assert_no_node_has_exited()
-            return expected_pids <= {node["pid"] for node in self.get_status()["nodes"]}
+            status = self.get_status(LEADERSHIP_RETURN_TIMEOUT_S)
+            return expected_pids <= {node["pid"] for node in status["nodes"]}
 
         wait_until(is_settled, "the controller knows the running processes")
 

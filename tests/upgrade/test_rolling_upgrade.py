@@ -5,7 +5,8 @@ import time
 
 from background_clients import repeat_bench, run_lifecycle_clients
 from local_cluster import wait_until
-from mixed_cluster import CURRENT, FAILURE_DOMAINS, PREVIOUS, RELEASES, run_previous_cluster
+from mixed_cluster import (CURRENT, FAILURE_DOMAINS, PREVIOUS, RELEASES, SETTLING_TIMEOUT_S,
+                           run_previous_cluster)
 
 PEAK_RATE = 4000
 LOAD_TIME_PER_STEP_S = 1.5
@@ -68,3 +69,15 @@ def test_upgrade_and_rollback_fail_no_request(tmp_path):
             assert report["failed_requests"] == 0 and report["write"]["count"] > 0
         for release in RELEASES:
             cluster.assert_equal_replicas(release)
+
+
+def test_leaderships_return_to_restarted_nodes_of_either_release(tmp_path):
+    """Without load no node lacks CPU time, so each step waits for the preferred leaders."""
+    def has_leader_on_each_node():
+        return all(node["leader_count"] == 1 for node in cluster.get_status()["nodes"])
+
+    with run_previous_cluster(tmp_path / "cluster") as cluster:
+        # The first domain gets its leaderships from old nodes, and the last one from new nodes.
+        for numbers, release in zip(FAILURE_DOMAINS, (CURRENT, CURRENT, PREVIOUS)):
+            cluster.restart_nodes(numbers, release)
+            wait_until(has_leader_on_each_node, "each node leads one shard", SETTLING_TIMEOUT_S)
