@@ -163,6 +163,8 @@ void QuotaAggregator::FinishPoll(ShardId shard, const pb::QuotaPollReply* reply)
     }
     return;
   }
+  // A shard without partitions no longer reports its changes, so no reply verifies the last sum.
+  if (member.reply.partition_count() > 0 && reply->partition_count() == 0) unverified_sum_.reset();
   member = {.reply = *reply,
             .base_checksum = member.base_checksum,
             .replied_round = round,
@@ -211,7 +213,10 @@ bool QuotaAggregator::ApplyHandovers() {
         .CopyTo(*reply.mutable_usage());
     reply.set_tiling_checksum(reply.tiling_checksum() - correction.checksum);
     reply.set_partition_count(std::max(reply.partition_count(), 1U));
-    if (reply.tiling_checksum() == 0) member = {.pending_round = member.pending_round};
+    if (reply.tiling_checksum() == 0) {
+      member = {.pending_round = member.pending_round};
+      unverified_sum_.reset();
+    }
   }
   return true;
 }
@@ -228,6 +233,7 @@ void QuotaAggregator::DropObsoleteReplies() {
     if (member.is_silent && (drops_all || surplus_checksum == member.reply.tiling_checksum())) {
       surplus_checksum -= member.reply.tiling_checksum();
       member = {.pending_round = member.pending_round};
+      unverified_sum_.reset();
     }
   }
 }

@@ -205,6 +205,25 @@ TEST_F(QuotaAggregatorTest, PartitionInTwoRepliesCausesNoRestriction) {
   EXPECT_FALSE(aggregator_.restriction().refuses_entries());
 }
 
+// The shard's usage may have changed right after its last reply with a partition.
+TEST_F(QuotaAggregatorTest, SumIsNotVerifiedAfterAShardHasLostItsLastPartition) {
+  for (const bool answers : {true, false}) {
+    PlaceFragment(1, kLowerHalf, 40);
+    PlaceFragment(2, kUpperHalf, 40);
+    for (int round = 0; round < 5; ++round) RunRound();
+    ASSERT_TRUE(aggregator_.is_exact());
+    PlaceFragment(1, {}, 30);
+    replies_[2].Clear();
+    for (const ShardId shard : aggregator_.StartRound(/*shard_count=*/4, now_))
+      aggregator_.FinishPoll(shard, shard != 2 || answers ? &replies_[shard] : nullptr);
+    aggregator_.SumReplies(now_);
+    EXPECT_FALSE(aggregator_.is_exact());
+    RunRound();
+    EXPECT_TRUE(aggregator_.is_exact());
+    EXPECT_EQ(aggregator_.usage().entry_count, 30);
+  }
+}
+
 // Its first poll of the silent shard has not failed yet.
 TEST_F(QuotaAggregatorTest, NextLeaderDoesNotConfirmARestrictionFromSavedReplies) {
   PlaceFragment(1, {}, 80);
