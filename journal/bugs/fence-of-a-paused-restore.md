@@ -27,13 +27,27 @@ One of 220 new combination seeds restored a file whose data had been freed, with
 it off and empty. For such a queue it checked only the settings under its suspension. **It now repeats the check of the deliveries there in every case.** `RestoreNoticesTheDeliveryOfTheLastBacklog` stalls
 the restore after each of its first 30 replies in turn, and fails without that.
 
-## Open: a killed restore's file that is deleted while the queue is off
+## A killed restore's file that is deleted while the queue is off
 
 One of 170 further seeds delivered a location 54.6 s after its last release, with a delay of 60 s. The location was queued, a restore created its file and ended without its final search, and the file was deleted
 while the queue was off. That delete queued nothing, and the later `garbage resume` found no owner, so the first entry stayed with its old date. A restore that completes removes such entries by its list of created files.
 
-No existing file loses data. A reader of the deleted file can, and by reading so can a restore of a backup that has the file, since the entry is older than that backup's position. Two fixes were considered and not built:
-a shard could go on queueing while it has a restore's suspension, or a takeover could date the backlog again. Either changes a logged result.
+No existing file lost data. A reader of the deleted file could, and so could a restore of a backup that has the file, since the entry was older than that backup's position.
+
+**A command that has ended another command's suspension restarts the delay of every backlog, after its search and before it ends its own suspension.** A file that exists at the search loses its entry, and any other was deleted before the restart.
+
+| Option | Result, by reading |
+| --- | --- |
+| A shard goes on queueing while it has a restore's suspension | Rejected. Users disable the queue in order to delete copies without freeing their data |
+| Restart on a shard whose queue is enabled or off during the suspension | Rejected. The delete can be on another shard, and an interrupted `garbage disable` reaches only some |
+| Restart at the takeover | Rejected. A file can be deleted between the takeover and the search |
+| Remove all entries from before the suspension | Rejected. It leaks the whole backlog |
+| Restart after the search, whatever the settings were | Chosen. It needs no evidence. Each such command postpones the backlog by up to one delay |
+
+The restart drops the shard's timestamps, so the leader dates the backlog again. It also skips one sequence: the delivery then passes the position of each earlier backup, and `restore` refuses those without a clock.
+The command is a `resume` with the reserved reason `restart-delay`, which release 0.2.0 and a shard below feature version 6 apply without effect. So the loss remains there.
+
+Without the fix, one test in `tests/cluster/test_restore_concurrency.py` got the delivery after 2.3 s of a delay of 3 s, and another restored a freed file. The combinations' check that an empty batch omits no due location now counts from a restart.
 
 ## Two deleted copies
 

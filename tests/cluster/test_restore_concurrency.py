@@ -153,22 +153,46 @@ def test_killed_restore_keeps_its_copy_of_a_restored_file(create_cluster, tmp_pa
     assert drain_garbage(cluster, client) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier entry stays")
-def test_file_of_a_killed_restore_that_is_deleted_with_the_queue_off(create_cluster, tmp_path):
+def kill_restore_and_disable_queue(create_cluster, backup_path):
+    """Returns the cluster, its client and the path of a restored file with a queued location."""
     cluster, client = create_source(create_cluster, file_count=FILE_COUNT)
-    cluster.run("backup", tmp_path / "backup")
+    cluster.run("backup", backup_path)
     client.remove_tree("/team", permanent=True)
-    process = start_stopped_restore(cluster, client, tmp_path / "backup")
+    process = start_stopped_restore(cluster, client, backup_path)
     process.kill()
     process.wait()
     cluster.run("garbage", "disable")
     (entry,) = client.list("/team/data", limit=1)
-    client.delete(f"/team/data/{entry.name}")
-    cluster.run("garbage", "enable", "--delay", 0)
+    return cluster, client, f"/team/data/{entry.name}"
+
+
+def test_file_of_a_killed_restore_that_is_deleted_with_the_queue_off(create_cluster, tmp_path):
+    delay_s = 3
+    cluster, client, path = kill_restore_and_disable_queue(create_cluster, tmp_path / "backup")
+    time.sleep(delay_s)  # The delay since the first delete passes.
+    delete_time = time.monotonic()
+    client.delete(path)
+    cluster.run("garbage", "enable", "--delay", delay_s)
     (reason,) = list_suspensions(cluster)
     cluster.run("garbage", "resume", reason)
-    is_delivered = entry.locations[0].object in drain_garbage(cluster, client)
-    assert not is_delivered
+    wait_until(lambda: client.read_garbage().locations, "the delivery of the backlog")
+    assert time.monotonic() - delete_time >= delay_s
+
+
+def test_backup_with_a_file_of_a_killed_restore_is_refused_after_its_delivery(create_cluster,
+                                                                              tmp_path):
+    cluster, client, path = kill_restore_and_disable_queue(create_cluster, tmp_path / "backup")
+    cluster.run("backup", tmp_path / "later_backup")
+    (location,) = client.lookup(path).locations
+    client.delete(path)
+    (reason,) = list_suspensions(cluster)
+    cluster.run("garbage", "resume", reason)
+    cluster.run("garbage", "enable", "--delay", 0)
+    cluster.run("garbage", "disable")
+    assert location.object in drain_garbage(cluster, client)
+    result = cluster.run("restore", tmp_path / "later_backup", "--path", path,
+                         expected_status=None)
+    assert result.returncode != 0 and "has delivered garbage" in result.stderr
 
 
 def stop_within_a_batch(process, client):

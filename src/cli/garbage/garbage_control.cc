@@ -220,6 +220,12 @@ Status ResumeGarbageDelivery(Session& session, std::string_view reason,
       status);
 }
 
+Status RestartGarbageDelay(Session& session) {
+  pb::GarbageRequest request;
+  request.mutable_command()->set_resume(std::string(kDelayRestartReason));
+  return SendUntilAnswered(session, request).status();
+}
+
 Result<QueueEnds> WaitForQueueEnds(Session& session) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
   QueueEnds ends;

@@ -58,6 +58,9 @@ Status SuspendGarbageDelivery(Session& session, std::string_view reason,
 Status ResumeGarbageDelivery(Session& session, std::string_view reason,
                              const std::set<ShardId>& skipped_shards = {});
 
+// Treats each queued location as released now. A shard below feature version 6 ignores it.
+Status RestartGarbageDelay(Session& session);
+
 // Waits until the removed trees have queued their locations, and returns each next sequence.
 Result<QueueEnds> WaitForQueueEnds(Session& session);
 

@@ -117,6 +117,7 @@ Status RestoreSuspension::EndForeignSuspension(Session& session, const std::stri
     // Without room for a takeover, no suspension could ever end.
     RIDGEWAY_RETURN_IF_ERROR(suspension.End());
     suspension = RestoreSuspension(session, reason);
+    suspension.covers_foreign_writes_ = true;
     RIDGEWAY_RETURN_IF_ERROR(suspension.Suspend().status());
   } else {
     RIDGEWAY_RETURN_IF_ERROR(queues.status());
@@ -142,6 +143,7 @@ Status RestoreSuspension::TakeOver(const GarbageReplies& queues, const std::stri
   for (const auto& [shard, start] : GetEndsAtSuspension(queues, other_reason)) {
     starts_[shard] = std::min(starts_[shard], start);
   }
+  covers_foreign_writes_ = true;
   Status status = ResumeGarbageDelivery(*session_, other_reason);
   if (other_reason.starts_with(kRestorePrefix)) takeover_time_ = GetEnvironment().Now();
   return status;
@@ -199,7 +201,13 @@ Result<SharedLocations> RestoreSuspension::SearchOwners(const LocationSelection&
 }
 
 Status RestoreSuspension::End(std::string_view successor) const {
-  if (!successor.empty()) RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(*session_, successor));
+  if (!successor.empty()) {
+    RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(*session_, successor));
+  } else if (covers_foreign_writes_) {
+    RIDGEWAY_RETURN_IF_ERROR(AddContext(
+        fmt::format("garbage delivery stays suspended until 'ridgeway garbage resume {}'", reason_),
+        RestartGarbageDelay(*session_)));
+  }
   return ResumeGarbageDelivery(*session_, reason_);
 }
 

@@ -48,7 +48,9 @@ class RestoreSuspension {
   Result<SharedLocations> SearchOwners(const LocationSelection& affected,
                                        bool finds_copies = true) const;
 
-  // With a `successor`, that suspension replaces this one.
+  // With a `successor`, that suspension replaces this one. Otherwise, if this one covers the writes
+  // of another command, the delay of the backlog restarts: a file of that command may have been
+  // deleted while the queue was off, which leaves no evidence for a search.
   Status End(std::string_view successor = {}) const;
 
  private:
@@ -66,6 +68,7 @@ class RestoreSuspension {
   std::set<uint64_t> fence_ids_;
   QueueEnds own_starts_;
   QueueEnds starts_;  // Of the earliest suspension that this one has replaced.
+  bool covers_foreign_writes_ = false;
   TimePoint renewal_time_;
   std::optional<TimePoint> takeover_time_;  // Of the last suspension of a restore.
 };

@@ -20,6 +20,11 @@ inline constexpr std::string_view kRestorePrefix = "restore-";
 // The restores that found no room for a suspension of their own share this one, so none ends it.
 inline constexpr std::string_view kRestoreOverflowSuspension = "restore-overflow";
 
+// No suspension has this reason. A `resume` command with it restarts the delay of the backlog, from
+// kDelayRestartFeatureVersion on.
+inline constexpr std::string_view kDelayRestartReason = "restart-delay";
+
+inline constexpr uint32_t kDelayRestartFeatureVersion = 6;
 inline constexpr uint32_t kInheritedSuspensionsFeatureVersion = 6;
 
 // True if a new shard gets `reason` with its first partition. See pb::ImportIntent.

@@ -2,6 +2,7 @@
 
 #include "base/attribute_block.h"
 #include "base/injected_bug.h"
+#include "shard/recovery/suspension.h"
 #include "shard/state/apply_command.h"
 
 namespace ridgeway {
@@ -29,6 +30,16 @@ CommandResult ApplySweep(ShardState& state, const pb::SweepCommand& sweep) {
   return result;
 }
 
+// Without timestamps, the backlog waits until the leader has dated it again. The skipped sequence
+// puts its delivery after the position of each earlier backup, which a restore then refuses.
+void RestartBacklogDelay(EntryStore& store) {
+  if (store.garbage_queue().header().location_count() == 0) return;
+  pb::GarbageQueueState state = store.garbage_queue().SaveState();
+  state.mutable_header()->clear_timestamps();
+  store.garbage_queue() = GarbageQueue(state);
+  store.SkipGarbageSequences(1);
+}
+
 }  // namespace
 
 CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& command) {
@@ -47,6 +58,10 @@ CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& c
       // A suspension can also start by a migration or a recovery, but it ends only here.
       if (state.feature_version >= kAttributeFeatureVersion) queue.CountSuspension();
       queue.Resume(command.resume());
+      if (command.resume() == kDelayRestartReason &&
+          state.feature_version >= kDelayRestartFeatureVersion) {
+        RestartBacklogDelay(store);
+      }
       break;
     case pb::GarbageCommand::kAcknowledge: {
       const uint64_t first = command.acknowledge().first();

@@ -9,6 +9,13 @@ namespace {
 
 constexpr Duration kSettlingTime = 3s;
 
+// The end of another command's suspension drops the timestamps of the backlog.
+bool HasDelayRestarted(const pb::GarbageQueueHeader& before, const pb::GarbageQueueHeader& after) {
+  return after.suspension_count() != before.suspension_count() && !before.timestamps().empty() &&
+         (after.timestamps().empty() ||
+          after.timestamps(0).time_us() != before.timestamps(0).time_us());
+}
+
 // A collector gets exactly the objects that files have lost while the queue was on: none leaks, and
 // none is queued while it is off. An empty batch means that none is due.
 // The object of a shared file is due only after a sweep.
@@ -97,6 +104,7 @@ class GarbageDeliveryChecker final : public Feature {
   void RecordShardChange(const ShardView& before, const ShardView& after) {
     if (!before.garbage.suspensions().empty() || before.voters != after.voters)
       blocked_times_[after.id] = Now();
+    if (HasDelayRestarted(before.garbage, after.garbage)) restart_times_[after.id] = Now();
     if (before.incarnation() == after.incarnation()) return;
     last_recovery_time_ = Now();
     // A sweep queues an object on any of the shards that have released it.
@@ -130,8 +138,10 @@ class GarbageDeliveryChecker final : public Feature {
     const Duration delay = settings_->GetPossibilities(start, Now()).max_delay;
     for (const auto& [id, release] : undelivered_) {
       // A fault can postpone the dating of a release.
-      if (std::max(release.time, world_.GetStableSince()) + delay * 1.02 > start ||
-          !MustDeliver(release.shard, start) || store_->GetObject(id).was_shared)
+      const TimePoint dating_time =
+          std::max({release.time, restart_times_[release.shard], world_.GetStableSince()});
+      if (dating_time + delay * 1.02 > start || !MustDeliver(release.shard, start) ||
+          store_->GetObject(id).was_shared)
         continue;
       return world_.Fail("a batch of garbage was empty, but object {} on shard {} is due", id,
                          release.shard);
@@ -144,6 +154,7 @@ class GarbageDeliveryChecker final : public Feature {
   std::map<ObjectId, bool> may_be_queued_;
   std::map<ObjectId, TimePoint> removal_times_;
   std::map<ShardId, TimePoint> blocked_times_;
+  std::map<ShardId, TimePoint> restart_times_;
   TimePoint last_recovery_time_;
 };
 
