@@ -300,8 +300,12 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
   if (step.kind == RestoreStep::Kind::kFiles)
     restore_name += fmt::format("/{}/{}", step.share.index, step.share.count);
   const auto is_restored = [&](const Location& location) { return locations.IsRestored(location); };
+  // Without may_deliver, CompareOwners has listed no locations.
+  const LocationSelection restored = guard.may_deliver()
+                                         ? LocationSelection{is_restored, locations.MakeFilter()}
+                                         : LocationSelection();
   RIDGEWAY_RETURN_IF_ERROR(guard.RunUnderSuspension(
-      restore_name, comparison.expects_sharing, {is_restored, locations.MakeFilter()},
+      restore_name, comparison.expects_sharing, restored,
       [&](const Location& location) { return locations.IsCreated(location); }, restore_entries));
   if (completes_cluster && !is_same_cluster)
     RIDGEWAY_RETURN_IF_ERROR(CompleteRestore(session, metadata));

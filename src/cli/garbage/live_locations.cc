@@ -167,6 +167,24 @@ Result<SharedLocations> SearchAndMarkOwners(Session& session,
   }
 }
 
+Status MarkOwnersOfSharedLocations(Session& session, const LocationSelection& selection) {
+  bool has_marked_owner = false;
+  const auto observe_mark = [&](std::string_view, std::string_view, std::span<const Location>,
+                                bool is_marked) {
+    has_marked_owner |= is_marked;
+    return Status();
+  };
+  RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(
+      session, [&] { return WalkOwners(session, observe_mark, selection.filter); }));
+  if (!has_marked_owner) return {};
+  const auto search = [&] { return FindSharedLocationsInCluster(session, selection); };
+  RIDGEWAY_ASSIGN_OR_RETURN(shared, SearchAndMarkOwners(session, search));
+  if (shared.partly_marked.empty()) return {};
+  return Status(ErrorCode::kUnavailable,
+                fmt::format("{} locations of shared files still have an owner without the mark",
+                            shared.partly_marked.size()));
+}
+
 // The backlog is older than the cut, so a file that is deleted meanwhile is in at most one of them.
 Result<QueuedLiveLocations> FindQueuedLiveLocations(Session& session,
                                                     const GarbageReplies& queues) {

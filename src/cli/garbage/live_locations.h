@@ -24,6 +24,10 @@ Result<SharedLocations> FindSharedLocationsInCluster(Session& session,
 Result<SharedLocations> SearchAndMarkOwners(Session& session,
                                             absl::FunctionRef<Result<SharedLocations>()> search);
 
+// Like SearchAndMarkOwners, but accepts the files that share a location of `selection` without any
+// mark. Reads the namespace once, and sorts nothing, if no file of `selection` is marked.
+Status MarkOwnersOfSharedLocations(Session& session, const LocationSelection& selection = {});
+
 // The locations that both a garbage queue and a live or trashed file have.
 struct QueuedLiveLocations {
   uint64_t count = 0;

@@ -63,7 +63,10 @@ Result<LocationConflicts> RecoveryGuard::FindLocationConflicts(
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
   const pb::GarbageSettings settings = GetNewestSettings(queues);
   LocationConflicts conflicts{.is_queue_enabled = settings.enabled()};
-  if (settings.version() == 0) return conflicts;
+  if (settings.version() == 0) {
+    RIDGEWAY_RETURN_IF_ERROR(MarkOwnersOfSharedLocations(session_));
+    return conflicts;
+  }
   const auto walk_owners = [&](OwnerVisitor visit) {
     return WalkOwners(session_, [&](std::string_view directory, std::string_view name,
                                     std::span<const Location> locations, bool is_marked) {

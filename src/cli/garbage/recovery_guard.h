@@ -30,8 +30,7 @@ class RecoveryGuard {
   // Returns true if an interrupted recovery has left any shard suspended.
   Result<bool> IsDeliverySuspended();
 
-  // The remaining methods require that every shard serves. Unless the queue was never enabled, they
-  // read the whole namespace.
+  // The remaining methods require that every shard serves. They may read the whole namespace.
   Result<LocationConflicts> FindLocationConflicts(const recovery::FreedLocations& freed);
 
   // For `recovered_shards` whose logs do not mark their uncertain writes. Removes each location

@@ -122,7 +122,7 @@ Status RestoreGuard::RenewSuspension() {
   return AddContext(fmt::format("another command ended the suspension {} during this restore; "
                                 "verify the data of the restored files",
                                 suspension_->reason()),
-                    CheckBackupIsRestorable());
+                    check_after_lapse_());
 }
 
 Status RestoreGuard::EndSuspension(bool expects_sharing, const LocationSelection& restored,
@@ -143,11 +143,15 @@ Status RestoreGuard::EndSuspension(bool expects_sharing, const LocationSelection
   const bool enables_queue = final_settings_.enabled() && !initial_settings_.enabled();
   const bool searches_all =
       expects_sharing || enables_queue || suspension_->has_taken_over() || !change.ok();
+  const LocationSelection selection = searches_all ? LocationSelection() : restored;
+  const bool finds_copies = searches_all || refuses_copies_;
+  // SearchOwners marks files only with the queue on. With the queue off, `expects_sharing` means a
+  // new cluster, which has only the files and the marks of the backup.
+  const bool is_new_cluster = expects_sharing && !may_deliver_;
+  if (!is_new_cluster && !(finds_copies && final_settings_.enabled()))
+    RIDGEWAY_RETURN_IF_ERROR(AddContext(context, MarkOwnersOfSharedLocations(session_, selection)));
   Result<SharedLocations> shared = SharedLocations();
-  if (may_deliver_ || !change.ok()) {
-    shared = suspension_->SearchOwners(searches_all ? LocationSelection() : restored,
-                                       searches_all || searches_owners_);
-  }
+  if (may_deliver_ || !change.ok()) shared = suspension_->SearchOwners(selection, finds_copies);
   RIDGEWAY_RETURN_IF_ERROR(AddContext(context, shared.status()));
   const Status sharing = CheckNoLocationIsShared(*shared, kSharingAdvice);
   if (reason != kRestoreOverflowSuspension) {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "cli/garbage/restore_suspension.h"
 #include "protocol/backup.pb.h"
@@ -42,9 +44,13 @@ class RestoreGuard {
                             const LocationSelection& restored, LocationPredicate is_created,
                             absl::FunctionRef<Status()> restore_entries);
 
-  // Makes RunUnderSuspension read the namespace only if a `restored` location is queued, or if it
-  // must search all locations. So it does not notice a second owner.
-  void SkipOwnerSearch() { searches_owners_ = false; }
+  // Makes RunUnderSuspension accept a second owner, unless it must search all locations. It still
+  // marks each owner of a `restored` location that a shared file has, as with the queue off.
+  void AcceptUnmarkedCopies() { refuses_copies_ = false; }
+
+  // After another command has ended the suspension, writes continue only if `check` succeeds. The
+  // default is CheckBackupIsRestorable.
+  void SetLapseCheck(std::function<Status()> check) { check_after_lapse_ = std::move(check); }
 
   // `restore_entries` calls these two on any thread. See ImportOptions::acquire_fence.
   Result<std::string> AcquireFence(std::string_view refused_fence);
@@ -71,7 +77,8 @@ class RestoreGuard {
   pb::GarbageSettings final_settings_;  // Unless another command changes them.
   bool may_deliver_ = false;
   bool has_backlog_ = false;
-  bool searches_owners_ = true;
+  bool refuses_copies_ = true;
+  std::function<Status()> check_after_lapse_ = [this] { return CheckBackupIsRestorable(); };
   std::atomic<bool> has_unknown_outcome_ = false;
   std::mutex mutex_;  // For the members below and the session, while `restore_entries` runs.
   std::optional<RestoreSuspension> suspension_;

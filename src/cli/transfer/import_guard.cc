@@ -12,7 +12,8 @@ namespace ridgeway {
 namespace {
 
 // An acknowledgement moves a location from the first list to the second, so none is missed.
-Status CheckNoLocationWasDelivered(Session& session, const InputIndex& input) {
+Status CheckNoLocationWasDelivered(Session& session, const InputIndex& input,
+                                   std::string_view outcome) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
   std::optional<Location> delivered;
   const auto check_location = [&](const Location& location) {
@@ -31,8 +32,8 @@ Status CheckNoLocationWasDelivered(Session& session, const InputIndex& input) {
   if (!delivered) return {};
   return MakeArgumentError(
       "the input has the location {}:{}, which the garbage queue has delivered, so its data may "
-      "have been freed; nothing was imported; use a current input, or pass --accept-freed-data",
-      delivered->server, delivered->object);
+      "have been freed; {}; use a current input, or pass --accept-freed-data",
+      delivered->server, delivered->object, outcome);
 }
 
 }  // namespace
@@ -61,7 +62,12 @@ Status RunUnderGarbageGuard(Session& session, const InputIndex& input,
       mirror_path ? "--mirror needs the admin role and every shard to suspend the garbage delivery"
                   : "the import needs every shard to suspend the garbage delivery",
       guard.ObserveQueues(/*restores_settings=*/false)));
-  if (!mirror_path && !input.has_shared_files()) guard.SkipOwnerSearch();
+  if (!mirror_path && !input.has_shared_files()) guard.AcceptUnmarkedCopies();
+  const auto check_deliveries = [&](std::string_view outcome) {
+    if (guard_options.accepts_freed_data) return Status();
+    return CheckNoLocationWasDelivered(session, input, outcome);
+  };
+  guard.SetLapseCheck([&] { return check_deliveries("the import has stopped"); });
   options.acquire_fence = std::bind_front(&RestoreGuard::AcquireFence, &guard);
   options.on_create_result = [&](const EntryRecord&, ErrorCode code) {
     if (code == ErrorCode::kOutcomeUnknown) guard.RecordUnknownOutcome();
@@ -72,8 +78,7 @@ Status RunUnderGarbageGuard(Session& session, const InputIndex& input,
     return has_started && input.HasLocation(location);
   };
   const auto check_and_write = [&] {
-    if (!guard_options.accepts_freed_data)
-      RIDGEWAY_RETURN_IF_ERROR(CheckNoLocationWasDelivered(session, input));
+    RIDGEWAY_RETURN_IF_ERROR(check_deliveries("nothing was imported"));
     has_started = true;
     return write_entries(options);
   };
