@@ -48,7 +48,7 @@ Result<bool> NeedsGarbageGuard(Session& session) {
   return GetNewestSettings(*queues).version() > 0 &&
          std::ranges::any_of(*queues, [](const pb::GarbageReply& queue) {
            return queue.error() != 0 || MayDeliverLocations(queue) ||
-                  queue.header().deliverable_end() > 0;
+                  queue.header().deliverable_end() > 0 || queue.candidate_count() > 0;
          });
 }
 
