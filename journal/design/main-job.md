@@ -1,15 +1,77 @@
-# `peak` with two threads a node: far from 900,000/s
+# `peak` with two threads a node: no rate established at 200M entries
 
-**Result.** With 200M entries, 420,000/s met all 14 valid windows of a run of 300 s, and 20 of all 30. With 16 void windows that run does not count, so no rate is established at that size.
+**Result.** None of five runs of 300 s with 200M entries counts. Steal time voided three, one had a wrong layout, and the quiet one missed three windows through a checkpoint's last writes.
+With 20M entries, 750,000/s has a lookup p99 of 1.9 ms and a write p99 of 9.9. At 650,000/s, 0.2.0 has 153 to 369 ms where this build has 1.4 to 1.7. At 900,000/s the generators are saturated.
+
+## Runs
+
+Four virtual machines of 32 Zen 3 threads, A to D. We gave back seven more for their steal time. The default is 8 pinned real-time nodes of two threads, 15 generators, 25,000 clients and profile-guided optimization (PGO).
+No answer was wrong. Times are in ms.
+
+| Machine, build | Layout | Entries | Rate, seconds | Lookup p99 | Write p99 | Node / generator µs | Windows met; void | Steal, s | Failed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A, cebdf1f4, no PGO, not prepared | | 10M | 600k; 700k, 20; 750k, 14 | 2.7; 31; 43 | 12; 16; 39 | 20.2 / 18.6; 19.3 / 17.4; 18.6 / 17.1 | 1 of 6; 4 | 1.6 to 3.1 | 0 |
+| The same | 16 nodes of one thread | 10M | 600k; 700k, 20 | 67; 596 | 31; 84 | 23.3 / 19.9; 19.8 / 18.1 | 0 of 4; 1 | 2; 0.3 | 0 |
+| The same | 7 nodes, 17 generators | 10M | 600k; 700k, 20 | 273; 152 | 26; 33 | 19.3 / 20.5; 17.5 / 18.8 | 0 of 4; 2 | 8.2; 1.7 | 0 |
+| B, cebdf1f4, a generator on the last core | 9 nodes, 14 generators | 10M | 600k; 700k under `perf`, 20 | 1.8; 159 | 24; 524 | 19.3 / 16.9; 20.1 / 17.0 | 0 of 4; 0 | 0.5; 1.2 | 0 |
+| The same, no PGO | The same | 10M | 700k, 20 | 9.2 | 71 | 19.9 / 16.9 | 0 of 2; 0 | 1.6 | 0 |
+| The same, PGO | 16 generators | 10M | 700k, 20 | 2.7 | 20 | 17.7 / 16.7 | 0 of 2; 0 | 0.6 | 0 |
+| The same | 9 nodes, 14 generators | 200M | 520k, 300 | 239 | 214 | 25.7 / 19.4 | 2 of 30; 2 | 14 | 3,764 |
+| The same | The same | 200M | 640k, 60 | 2,399 | 2,668 | 21.3 / 17.1 | 0 of 6; 0 | 0.9 | 6,221 |
+| C, about 10f0e5c8 with the new shard rule | | 200M | 650k, 120, no warm-up | 4.5 | 11.2 | 19.7 / 17.9 | 3 of 12; 5 | 11 | 0 |
+| The same | 4 nodes | 2M | 680k, 10; 643k served | 4,597 | 772 | 11.1 / 23.2 | 0 of 1; 1 | 2.1 | 338 |
+| D, 327bfcce | | 200M | 540k, 20, warm-up | 2.2 | 8.7 | 20.8 / 19.7 | 1 of 2; 2 | 4.2 | 0 |
+| The same | | 200M | 540k, 300 | 3,272 | 3,037 | 21.8 / 20.6 | 4 of 30; 25 | 413 | 0 |
+| The same | | 200M | 450k, 300 | 4.7 | 10.1 | 22.2 / 20.3 | 12 of 30; 16 | 86 | 0 |
+| The same, after a restart | | 200M | 540k, 20, warm-up | 10,402 | 10,133 | 32 / 33 | 0 of 2; 2 | 82 | 258,435 |
+| The same | | 200M | 360k, 300 | 10,402 | 12,012 | 32 / 32 | 4 of 30; 25 | 901 | 652,711 |
+| The same | | 200M | 270k, 300 | 1.1 | 7.1 | 24.1 / 22.0 | 27 of 30; 0 | 0.8 | 0 |
+| The same | | 20M | 650k, 20 | 1.4, 1.7, 1.7 | 12.3, 10.9, 9.5 | 15.8 to 17.2 / 15.3 to 16.3 | 2 of 6; 0 | 0.3 to 0.6 | 0 |
+| D, fcf0ff44, no PGO, alternating | 16 nodes of one thread | 20M | 650k, 20 | 153, 283, 369 | 26, 40, 49 | 21.1 to 22.1 / 18.8 to 20.0 | 0 of 6; 0 | 0.1 to 0.6 | 0 |
+| D, 327bfcce | | 20M | 750k, 20; 900k, 10 | 1.9; 93 | 9.9; 90 | 15.6 / 14.8; 14.7 / 14.5 | 1 of 3; 0 | 0.5; 0.3 | 0 |
+
+The echo's p99 at 1,500,000/s was 23 and 2.1 on A, 47 and 1.2 on B, 5.3 and 1.9 on C, and 2.6, 1.1, 1.3 and 2.1 on D, at 8.1 to 8.9 µs a side. It never ran during D's periods of steal time.
+A script lowered the rate after each run that did not count. That was a mistake: the misses did not come from the rate, and the only quiet 300 s went to 270,000/s.
+
+## What we found
+
+- **A checkpoint's end misses the SLO at any rate.** The window after a burst holds only a few writes of that class: the markers, the rename of the fragmented directory, and the removal of the previous one. Its p99 is thus its slowest write,
+  which took 11.8, 12.1 and 15.1 ms at 270,000/s. The two valid misses at 450,000/s are windows at the same offset in the cycle. We suspect the two transactions, which need several commits in sequence, but did not trace them.
+  **No run will count reliably until these take under 10 ms.** The report's `checkpoint_rename_ms` and `checkpoint_remove_ms` should tell.
+- **Writes reach their limit before lookups do.** Their p99 is 7 ms at 270,000/s, and 9.5 to 12 at 650,000. A write takes 2.9 ms on average, around a sync of 0.75. A commit interval of 1 ms was not tried with this build.
+  On C, eight bare writers had a sync p99 of 5.2 to 6.6 ms, with or without zero-filling beside them, so that is not the cause of the slow syncs.
+- **The first touch of a virtual machine's memory is slow.** Touching 119 GiB took 32 s, and 3 s the second time. On A, tasks of 20 to 35 ms occurred in runs almost without steal time. With touched memory and 10M entries, the longest took 10 ms, on another machine.
+- **The idle interrupt core had half of the steal time:** 1.4 of 2.8 s, and 1.7 of 3.1. It now runs a thread of idle priority. A real-time generator there was worse: the mean sync rose from 0.8 to 5 to 7 ms, presumably because it starves the kernel's disk worker. That spoiled all writes on B.
+- **Layout.** Eight nodes of two threads beat 16 of one and 7 of two. Nine were not better, but ran only on B.
+- **PGO** was not measured cleanly by itself; its only pair of runs, on B, had `perf` on one side. Nor were the cuts of [node CPU](node-cpu.md) measured one by one. From B to D, the node's cost near 700,000/s fell from 17.7 to about 16 µs.
+- **The first second after a restart** has cold directory caches: tree searches took a quarter of a core more, and the lookup p99 of that window was 96 ms at 650,000/s. `scripts/measure-peak` now warms the nodes for 20 s.
+- **A hot directory's split** cost the loops 0.12 cores for the route feed and about 0.3 for redirects, on B. The profile was not repeated after the encoded locations were cached.
+
+## The load of 200M entries
+
+| Build | Seconds | Snapshots written; sent | Elections |
+| --- | --- | --- | --- |
+| cebdf1f4, 9 nodes | 595 | Not recorded | Not recorded |
+| With [the new shard rule](shard-growth.md) | 690 | 748; 397 | 121 |
+| Also with fewer snapshots in a bulk load (894886cf), beside a compiler on 12 cores | 408 | 295; 0 | 13 |
+
+The slow loads used only 8 cores, and their rate fell as the state grew, from 530,000 to under 300,000/s: forced snapshots rewrote the whole state again and again. The last one wrote 165 GB.
+The transfers ended with that change, but also on another machine; C's vCPUs waited 375 s for the host in its load. So their cause is not proven.
+
+**Not run:** `node-fault`, unpinned nodes, 973d2c8, etcd, and the commits after 327bfcce.
+
+## Earlier series, without PGO or a prepared machine
+
+**Result at that time.** With 200M entries, 420,000/s met all 14 valid windows of a run of 300 s, and 20 of all 30. With 16 void windows that run does not count, so no rate is established at that size.
 With 20M entries the lookup p99 at 600,000/s fell from 19-168 ms to 2.5-4.8. The aim of 900,000/s is above the capacity that we measured, 870,000/s.
 
-## Machines
+### Machines
 
 Each series had a new virtual machine of 32 AMD EPYC cores: 8 pinned real-time nodes of two threads, 15 generators, 25,000 clients, and no profile-guided optimization. Those that we identified were Zen 3.
 The bare echo held 1,500,000/s with a p99 under 2 ms on one of them, and had 3.7 to 63 ms on the others. We gave back six more after the echo alone, for 7.5 to 49 s of steal time in 12 s.
 No run had a wrong answer. Times are in ms.
 
-## All runs
+### All runs
 
 | Build | Entries | Rate, seconds | Lookup p99 | Write p99 | Node / generator µs | Windows met; void | Steal, s | Note |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -31,7 +93,7 @@ No run had a wrong answer. Times are in ms.
 
 The last two ran one after the other, after a restart of the loaded cluster. Only the prototype failed a request.
 
-## Each change by itself
+### Each change by itself
 
 Separate runs differ by more than any of these changes. So one run switched its variant every second, in random order. A cell is the median percentage of a second's lookups that took over 2 ms.
 The first two columns have 10 to 12 seconds for each variant and quartiles that overlap widely; the third has 22.
@@ -52,7 +114,7 @@ The first two columns have 10 to 12 seconds for each variant and quartiles that 
 
 [Batching by senders](batching-by-senders.md) and the generators' touched heap were not measured alone. `lookup` and `create` alone, `node-fault`, the first version and etcd were not run, nor was any run unpinned.
 
-## Causes of missed windows
+### Causes of missed windows
 
 - **Steal time.** All ten misses at 420,000/s were void. In the seven that we traced, the worst second had 0.3 to 0.6 s of steal, with slow tasks, wake-ups and syncs on most nodes at once. At 500,000/s, steal of 1 to 2 s in a second made queues of over 100 ms.
 - **One busy node.** With 10M to 40M entries, a node's busiest second has up to 1.7 times its mean, and it saturates near 125,000 lookups/s while the cluster has two idle cores. With 200M entries the ratio is 1.2 to 1.4.
@@ -66,7 +128,7 @@ The slowest lookups of 119 and 435 ms in earlier series were not reproduced at a
 **Open.** The load of 200M entries took 726 s, against 620 s for the prototype and 254 s for 100M, and used only 8 cores. By the end of the run at 500,000/s the logs had 864 snapshot transfers and 657 lines about leader changes, of which
 that run saw 7 changes. Their cause is not traced.
 
-## Where the CPU goes
+### Where the CPU goes
 
 Three nodes of one thread at 120,000/s, by call graph, as shares of the loop at 18.8 µs an operation:
 
