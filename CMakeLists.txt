@@ -13,7 +13,8 @@ include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
 # Each directory depends only on those before it.
-foreach(directory base protocol runtime storage raft routing namespace shard controller node recovery client mount cli)
+foreach(directory base protocol runtime storage raft routing namespace shard controller node recovery
+    client mount admin transfer scan backup deployment cli)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(bench)

@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "admin/errors.h"
 #include "base/check.h"
 #include "base/descriptor.h"
 #include "base/path.h"
@@ -19,8 +20,7 @@
 #include "bench/workloads/node_fault.h"
 #include "bench/workloads/plans.h"
 #include "bench/workloads/workloads.h"
-#include "cli/deployment/node_set.h"
-#include "cli/errors.h"
+#include "deployment/node_set.h"
 
 namespace ridgeway::bench {
 namespace {

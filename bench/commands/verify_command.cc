@@ -7,14 +7,14 @@
 #include <csignal>
 #include <fstream>
 
+#include "admin/errors.h"
+#include "admin/output.h"
 #include "base/check.h"
 #include "bench/commands/commands.h"
 #include "bench/generator/plan.h"
 #include "bench/verify/cluster/history_file.h"
 #include "bench/verify/cluster/rounds.h"
-#include "cli/deployment/node_set.h"
-#include "cli/errors.h"
-#include "cli/output.h"
+#include "deployment/node_set.h"
 
 namespace ridgeway::bench {
 namespace {

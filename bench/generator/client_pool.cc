@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "admin/errors.h"
 #include "base/check.h"
-#include "cli/errors.h"
 #include "client/client_core.h"
 #include "client/client_factory.h"
 #include "runtime/linux/client/file_host_cache.h"

@@ -7,12 +7,12 @@
 #include <algorithm>
 #include <array>
 
+#include "admin/json_string.h"
+#include "admin/parsing.h"
 #include "base/check.h"
 #include "base/errors.h"
-#include "cli/json_string.h"
-#include "cli/parsing.h"
-#include "cli/transfer/line_reader.h"
-#include "cli/transfer/record_parser.h"
+#include "transfer/line_reader.h"
+#include "transfer/record_parser.h"
 
 namespace ridgeway::bench {
 namespace {

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
+#include "admin/output.h"
 #include "bench/report/report.h"
 #include "bench/report/report_json.h"
-#include "cli/output.h"
 
 namespace ridgeway::bench {
 namespace {

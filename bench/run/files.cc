@@ -4,7 +4,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "cli/errors.h"
+#include "admin/errors.h"
 
 namespace ridgeway::bench {
 

@@ -2,8 +2,8 @@
 
 #include <string>
 
+#include "admin/output.h"
 #include "base/time.h"
-#include "cli/output.h"
 
 namespace ridgeway::bench {
 

@@ -5,7 +5,7 @@
 
 #include "base/address.h"
 #include "base/errors.h"
-#include "cli/deployment/process.h"
+#include "deployment/process.h"
 
 namespace ridgeway::bench {
 namespace {

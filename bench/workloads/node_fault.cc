@@ -8,13 +8,13 @@
 #include <csignal>
 #include <thread>
 
+#include "admin/output.h"
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
 #include "bench/verify/cluster/run_program.h"
 #include "bench/workloads/plans.h"
 #include "bench/workloads/resume_guard.h"
-#include "cli/output.h"
 
 namespace ridgeway::bench {
 namespace {

@@ -13,7 +13,7 @@ The second search compares only restored locations and ignores paths, so a renam
 namespace for each restore with the queue on; that time was not measured.
 
 That left two cases open: a copy that is deleted before the other restore ends has queued its location again, and the search finds one owner. A restore that is
-interrupted does not search. `tests/cluster/test_restore_concurrency.py` has the fixed case, which fails with release 0.2.0.
+interrupted does not search. `tests/cluster/backup/test_restore_concurrency.py` has the fixed case, which fails with release 0.2.0.
 
 ## The rule that closed both
 

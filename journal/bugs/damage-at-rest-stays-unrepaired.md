@@ -54,4 +54,4 @@ After a mismatch the replica only reports. It does not drop its state, because t
 **What remains.** A node that stops before its repair has ended treats the damage as before, so damage on a majority followed by a power loss within the
 interval still loses the shard. A replica that cannot apply its log for lack of memory has no copy of those entries, and waits for a snapshot from its leader.
 
-**Tests.** `tests/simulation/cluster/scrub_test.cc`, `tests/unit/storage/log_repair_test.cc` and `tests/cluster/test_disk_damage.py`.
+**Tests.** `tests/simulation/cluster/scrub_test.cc`, `tests/unit/storage/log_repair_test.cc` and `tests/cluster/recovery/test_disk_damage.py`.

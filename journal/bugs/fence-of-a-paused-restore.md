@@ -47,7 +47,7 @@ No existing file lost data. A reader of the deleted file could, and so could a r
 The restart drops the shard's timestamps, so the leader dates the backlog again. It also skips one sequence: the delivery then passes the position of each earlier backup, and `restore` refuses those without a clock.
 The command is a `resume` with the reserved reason `restart-delay`, which release 0.2.0 and a shard below feature version 6 apply without effect. So the loss remains there.
 
-Without the fix, one test in `tests/cluster/test_restore_concurrency.py` got the delivery after 2.3 s of a delay of 3 s, and another restored a freed file. The combinations' check that an empty batch omits no due location now counts from a restart.
+Without the fix, one test in `tests/cluster/backup/test_restore_concurrency.py` got the delivery after 2.3 s of a delay of 3 s, and another restored a freed file. The combinations' check that an empty batch omits no due location now counts from a restart.
 
 ## Two deleted copies
 
@@ -62,5 +62,5 @@ Each delete queued the location, and the first entry was delivered one delay aft
 
 Pages of the backlog now include the timestamps. A node of release 0.2.0 sends none, and the former rule then decides.
 
-Both expected failures of `tests/cluster/test_restore_concurrency.py` are ordinary tests now. The weaker test that accepted one late batch is deleted. The delay's test measures the time until the
+Both expected failures of `tests/cluster/backup/test_restore_concurrency.py` are ordinary tests now. The weaker test that accepted one late batch is deleted. The delay's test measures the time until the
 delivery, and no longer reads once within the delay, which a slow host could fail.

@@ -30,5 +30,5 @@ An import without a guard searches nothing: one without the admin role, or with 
 A guard there would make the first load of a cluster need every shard and read its input twice. The count would solve this too, for the admin role.
 `garbage enable` marks such files, so the queue does not free their data; a program that frees what `delete` returns does.
 
-`tests/cluster/test_shared_file_imports.py` has a test for each row, all seen to fail before the change, and an expected failure for the queue that is off.
+`tests/cluster/garbage/test_shared_file_imports.py` has a test for each row, all seen to fail before the change, and an expected failure for the queue that is off.
 The test of the fourth row checks that the guard runs; it does not pause a sweep.

@@ -21,8 +21,16 @@ With the quota's own directory migrating every 30 ms, the quota never became ful
 | A poll is only a prompt, and the shard asked the quota's shard by its routes. Without the controller those led through a silent shard. The polls kept the ceiling from applying, so the shard grew without a limit | A poll names its sender, and the query goes there first |
 | A new leader dropped the `is_unconfirmed` of its restriction until a poll had timed out. For that second, a quota with 3 of 11 entries answered `quota_exceeded` | The mark stays until a sum is complete |
 
+A later seed found a path around the first fix:
+
+| Cause | Fix |
+| --- | --- |
+| The split of a hot directory begins its migrations in one log entry, without that wait. With a silent shard, a change needs 0.7 s of rounds. One such split discarded 0.4 s of them, and `quota_exceeded` lasted 2.01 s. With a split every 30 or 100 ms, the quota did not become full | While a change is pending, the plan omits the fragment that stores the quota. Waiting instead would delay the relief of an overloaded shard by up to 1 s, and the plan would be out of date by then |
+
+The cause was read from that seed's trace. The seed did not fail again on a rebuild of its commit, so only the directed test shows the fix.
+
 **Wrong guess.** We suspected the change that withholds shares during an estimate. It caused only the third row, by enforcing the ceiling from the age of the contact.
 
 **Rejected.** A minimum stay of 1 s on each shard would delay every migration after a failover. Replicating the pending change would still need a round on each shard.
 
-**Tests.** `RestrictionFollowsTheUsageWithinTwoSeconds`, `RestrictionNeedsNoRouteToTheOwner` and `RefusalStaysRetryableAfterAMigration`.
+**Tests.** `RestrictionFollowsTheUsageWithinTwoSeconds` (of `QuotaMigrationTest` and `QuotaHotSplitTest`), `RestrictionNeedsNoRouteToTheOwner` and `RefusalStaysRetryableAfterAMigration`.

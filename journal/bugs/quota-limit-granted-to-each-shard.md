@@ -1,6 +1,6 @@
 # While a quota's shard was down, each other shard got the whole limit
 
-Found by a tester of release 0.2.0, a model. It is what [the earlier fix](../bug-quota-lapses-without-its-shard.md) left open.
+Found by a tester of release 0.2.0, a model. It is what [the earlier fix](quota-lapses-without-its-shard.md) left open.
 
 **Symptom.** A quota had 90 of 100 entries when its shard failed. Two other shards raised the usage to 296.
 

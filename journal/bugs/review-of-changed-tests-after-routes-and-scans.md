@@ -9,7 +9,7 @@ A model that wrote none of these changes read the existing tests, checkers and b
 | --- | --- | --- | --- |
 | `test_fork_of_an_accepted_old_copy_is_reported_and_isolated` | It now drains the fork's node first, and then checks 20 clients instead of one. The former case, in which that node is a voter, is a strict expected failure with a known issue | No. It found a wrong answer: about one new client in three reads from the fork and can write to it, although its seeds are intact | Fix [the referrals and routes](fork-damages-intact-nodes.md#referrals-led-new-clients-to-the-fork) |
 | `BackupFileTest.RefusesOtherFormats` | It writes version 4. That later became the manifest of a backup in parts, which another branch refuses with the same code. So it passes without the check of unknown versions | No. The loss is accidental | Repaired in 2ca15039 |
-| `HotShardsTest` | `WrongPredictionIsNotRepeatedUntilOneIsConfirmed` is deleted, and the case without a prediction has 33% cold reads instead of 9%. A steady mix of 16 hot reads to 1 cold again relays every cold read, which [an earlier rule](../hot-reads.md) was replaced for | No. The new rule trades that for a moving subtree, and its journal entry states the cost | Measure that mix, and bound its cold reads' latency |
+| `HotShardsTest` | `WrongPredictionIsNotRepeatedUntilOneIsConfirmed` is deleted, and the case without a prediction has 33% cold reads instead of 9%. A steady mix of 16 hot reads to 1 cold again relays every cold read, which [an earlier rule](../design/hot-reads.md) was replaced for | No. The new rule trades that for a moving subtree, and its journal entry states the cost | Measure that mix, and bound its cold reads' latency |
 | Combination simulator, `garbage.cc` | If the observer sees no shared object, the operator deletes the file that the refusal names. A false report of a shared location now passes | Yes, for copies that share only padding. But the replacement does not check that this is the case | Delete only if both named files have a common location |
 | `RouteScopeTest` | The bounds on queries rise from 7 to 10 and from 200 to 266. Three of 200,000 paths may go to another shard, instead of none | No. Aligned scopes and keys of 36 bits are [a trade-off](../design/cold-clients.md), and a collision costs a redirect. New tests bound the bytes | Accept only paths whose keys do collide, and test a client's lookups and writes of such a pair |
 | Benchmark, `server.cores` and `cpu_us_per_operation` | They omit the spinning threads. `spin_cores` is beside them, but no figure for each operation includes it | No | Report and quote both figures |

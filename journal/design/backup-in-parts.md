@@ -54,7 +54,7 @@ Left as it was: `--merge` with the queue off still reads the whole backup, a res
 | `restore`, 16 nodes | 31.0 | 14.5 s | 3.6 to 5.6 s | 164,000 to 211,000 |
 
 The guess was that a new cluster takes the load on few shards, and should be partitioned from the backup's index first. It was wrong at this size: the importer's splits already spread it evenly.
-A restore costs what [any bulk load](../bulk-load.md) does, and no function of the nodes has 4% of their profile. Computed for 200 million entries on 16 nodes with a core each: 140 to 280 s for the creates.
+A restore costs what [any bulk load](bulk-load.md) does, and no function of the nodes has 4% of their profile. Computed for 200 million entries on 16 nodes with a core each: 140 to 280 s for the creates.
 
 Before the first create, one thread verified the backup, which computes to another 50 s. Each of `--threads` now verifies a share of a backup in parts, unless locations are compared.
 With three threads, 3 million entries took 0.55, 0.48 and 0.31 s instead of 0.84, 0.91 and 0.69 s, in alternating runs. The 300 s remain unmeasured.

@@ -18,7 +18,7 @@ The states end at 5 GB, so the snapshots had written them six times. A state tha
 
 | Cause | Change |
 | --- | --- |
-| The [bound on a load's log](../log-packing.md#bulk-loads-three-wrong-guesses), a sixth of the states, was chosen for a disk of 64 GB, and applied to every disk | The log may take a sixteenth of the disk's surplus, from a sixth up to three quarters of the states. A disk that is short of space keeps the old bound |
+| The [bound on a load's log](log-packing.md#bulk-loads-three-wrong-guesses), a sixth of the states, was chosen for a disk of 64 GB, and applied to every disk | The log may take a sixteenth of the disk's surplus, from a sixth up to three quarters of the states. A disk that is short of space keeps the old bound |
 | The state's growth counted toward a snapshot beside the log's size, which gives r = 1.3 | During a load only the log counts, which gives about 1.5 |
 | A group often wrote two snapshots in a row. The list of groups that pin the log was read before the tick that compacted, and ignored a compaction that was not yet committed. The limiter also learned of freed segments only with the next 2 MiB | All three now use the current state |
 

@@ -51,5 +51,5 @@ Bash makes a background job ignore SIGINT, which the tests of interruption send,
 
 ## ThreadSanitizer
 
-`scripts/test-threads` had no report in 548 unit tests and 16 cluster tests, with the two [known false reports](../thread-sanitizer.md) removed. One cluster test timed out in its set-up, which
+`scripts/test-threads` had no report in 548 unit tests and 16 cluster tests, with the two [known false reports](thread-sanitizer.md) removed. One cluster test timed out in its set-up, which
 starts 80,000 creates on nodes that served about 840 a second. The script omits that test.

@@ -5,7 +5,7 @@
 On 384 nodes, 25,000 clients on eight overloaded machines caused 809 `leader_unreachable` handovers in a minute, and a delay of 500 ms on one machine caused 11. One write that returned to a follower after 90 ms
 was enough, if the shard applied at most eight writes for each retry. At 25 writes a second, that always held. Each handover delayed all other clients, which then retried too.
 
-The [detector](../bug-leader-keeps-writes-that-it-cannot-serve.md) has a real job: if no client reaches a leader, their writes must succeed within 500 ms.
+The [detector](../bugs/leader-keeps-writes-that-it-cannot-serve.md) has a real job: if no client reaches a leader, their writes must succeed within 500 ms.
 
 ## Options
 

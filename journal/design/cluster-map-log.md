@@ -3,7 +3,7 @@
 ## Problem
 
 On 384 nodes the map had 2.5 MB, and the nodes wrote 1.1 GB/s. After any change, each node loaded the file, applied the deltas and wrote two copies, every 5 ms times the node count.
-The same delay made `recover-shard` [refuse a new shard](../bug-recovery-refuses-a-new-shard.md).
+The same delay made `recover-shard` [refuse a new shard](../bugs/recovery-refuses-a-new-shard.md).
 
 ## Options
 

@@ -3,7 +3,7 @@
 ## Problem
 
 On 384 nodes with 20,500 routes, a new client made 15 route queries of 28 datagrams each. Half of each reply was the locations of 256 shards, again and again. Its first lookup waited for the first such reply.
-Any route change discarded all of a node's encoded [scopes](../client-routing.md), and a client's cache was emptied above 65,536 routes.
+Any route change discarded all of a node's encoded [scopes](client-routing.md), and a client's cache was emptied above 65,536 routes.
 
 ## Options
 

@@ -105,4 +105,22 @@ These hosts were the worst so far: 18% steal time on the servers, and up to 2.9 
 | 90 to 120 | 172 to 252 | 780 to 2,533 | **2 of the run's 28.8M requests failed** |
 
 Both failures were timeouts on one generator, from which the hypervisor then withheld 2.6 cores, and whose 3,125 clients were up to 1.4 s late. On the other seven, the slowest request of the whole run took 2.3 s, and 4.6% had a timeout.
-Why a delay of 1.4 s became one of 10 s is not traced; those clients had 3.5 times the timeouts, which their retry budgets then limit. So one starved generator can fail a run, and the summary now names the hosts with the most steal time.
+So one starved generator can fail a run, and the summary now names the hosts with the most steal time.
+
+### Why a delay of 1.4 s became one of 10 s
+
+Those clients had 3.5 times the timeouts of the others. **A wrong guess:** that the timeouts were false ones of a late event loop, and exhausted the retry budgets. The loop postpones its timers while sockets are ready.
+The host's own echo shows the cause. In the last 20 s it lost 1,325 of 3,000 requests a window, against 750 before, which went to the hosts without power. So the starved tunnel lost 26% of the round trips to running hosts.
+
+On one host, 300 clients at the same 9.6 requests/s each had these faults for 30 s of a run of 40 s, with 8 nodes at c71dc75d. No request failed. Each row is one run.
+
+| Fault | Lookup p99 / p99.9 / slowest, ms | Attempts an operation |
+| --- | --- | --- |
+| 10% of the requests are dropped | 213 / 277 / 643 | 1.12 |
+| 26% | 348 / 608 / 2,218 | 1.32 |
+| 40% | 1,124 / 2,902 / 6,554 | 1.55 |
+| All, for 0.5 s in every 1.9 s | 763 / 1,116 / 1,673 | 1.45 |
+| 26%, and the generator gets `SIGSTOP` for 0.05 to 0.65 s after every 0.1 s. It was up to 1.4 s late | 1,946 / 3,355 / 8,814 | 1.34 |
+
+The last row has the same tail, among a seventh of the requests. A stalled client makes about one attempt a second, and 0.26 to the power of 10, times the 600,000 requests of those 20 s, is about one failure.
+So the client was not changed: more attempts would have needed the CPU time that the host lacked.

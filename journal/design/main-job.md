@@ -1,9 +1,119 @@
-# `peak` with two threads a node: no rate established at 200M entries
+# `peak` with two threads a node: the rate at 200M entries
 
-**Result.** None of five runs of 300 s with 200M entries counts. Steal time voided three, one had a wrong layout, and the quiet one missed three windows through a checkpoint's last writes.
+**Result.** No run of 300 s with 200M entries counts. On quiet hosts, 750,000/s met 22 of 30 windows, and 600,000/s met 27 and 25. Writes now rarely miss: the cause was a spinning thread, not the commit interval.
+Lookups miss in checkpoint bursts, when a snapshot or some steal time joins them. The aim of 900,000/s is not met, and the generators saturate near 950,000/s.
+
+## The last series
+
+Virtual machines E to H of 32 Zen 3 threads, with 8 pinned real-time nodes of two threads, 15 generators and 25,000 clients. We gave back 12 more for their steal time, most after 6 s of spinning on 31 cores.
+That test predicts little: G passed it, and 13 minutes later lost half of its cores for ten minutes. Rates were fixed before each series. No answer was wrong. Times are in ms, and all builds but F's had profile-guided optimization (PGO).
+
+| Machine, build | Entries | Rate, seconds | Lookup p99 | Write p99 | Node / generator µs | Windows met; void | Steal, s | Failed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| E, c71dc75d | 200M | 540k, 20 | 1.4 | 8.4 | 19.4 / 18.5 | 1 of 2; 0 | 0.5 | 0 |
+| E, six variants of the commit | 200M | 540k, 180 | 1.4 | 9.4 | 19.5 / 17.8 | 14 of 18; 0 | 3.2 | 0 |
+| E, commits every 1 ms and appends every 0.4 | 200M | 540k, 240 | 1.3 | 9.0 | 18.8 / 17.4 | 19 of 24; 0 | 3.5 | 0 |
+| E, five variants of the polls | 200M | 640k, 120 | 1.4 | 10.5 | 16.8 / 15.6 | 4 of 12; 0 | 1.6 | 0 |
+| E, commits every 1 ms | 200M | 600k, 20 | 1.3 | 7.3 | 17.7 / 16.3 | 2 of 2; 0 | 0.2 | 0 |
+| F, variants of the spinning threads | 10M | 540k; 20, 14 and 60 | 566; 14; 17 | 459; 25; 22 | 21.5 to 22.1 / 20.5 to 22.3 | 1 of 10; 9 | 62; 6.8; 51 | 0 |
+| G, a959b670 | 200M | 650k; 150k; 300k; 450k, 20 | 7,818 to 13,757 | 5,234 to 16,777 | 37 to 45 / 15 to 47 | 0 of 8; 8 | 343 to 375 | 9.1M; 4,900; 2.2M; 4.1M |
+| The same | 200M | 650k, 300 | 12,348 | 19,998 | 25 / 16 | 0 of 30; 28 | 2,634 | 74.7M |
+| The same, after a restart | 200M | 650k, 20 | 244 | 150 | 20.8 / 19.5 | 0 of 2; 2 | 14 | 0 |
+| The same | 200M | 650k, 300 | 126 | 73 | 19.4 / 18.0 | 7 of 30; 18 | 85 | 0 |
+| The same | 200M | 750k, 300 | 1.8 | 5.2 | 16.2 / 15.0 | 22 of 30; 0 | 4.1 | 0 |
+| The same, after a restart | 200M | 750k, 20, with cold caches and a leader change | 28 | 51 | 16.9 / 15.4 | 0 of 2; 0 | 0.2 | 0 |
+| The same | 200M | 850k; 950k, 20 | 6.9; 222 | 10.5; 213 | 14.9 / 13.9; 13.9 / 13.0 | 0 of 4; 0 | 0.2; 0.2 | 0 |
+| H, a959b670 | 200M | 600k, 30 | 2.4 | 7.2 | 20.1 / 18.1 | 1 of 3; 0 | 0.8 | 0 |
+| The same | 200M | 600k, 300 | 2.5 | 7.8 | 20.0 / 18.4 | 14 of 30; 14 | 30 | 0 |
+| The same | 200M | 600k, 300 | 1.4 | 5.2 | 18.8 / 17.7 | 27 of 30; 0 | 4.7 | 0 |
+| The same, after a restart | 200M | 600k, 30 | 1.5 | 8.1 | 19.2 / 16.6 | 3 of 3; 0 | 0.2 | 0 |
+| The same | 200M | 600k, 300 | 1.7 | 5.7 | 19.5 / 17.8 | 25 of 30; 0 | 7.4 | 0 |
+| The same | 200M | 150k; 300k; 450k, 20 | 1.1; 1.2; 1.2 | 4.4; 4.4; 4.2 | 45 / 45; 26.8 / 24.0; 20.5 / 19.9 | 6 of 6; 0 | 0.1 to 0.2 | 0 |
+| The same, unpinned, normal priority | 20M | 600k, 20 | 18 | 33 | 21.3 / 19.6 | 0 of 2; 1 | 4.3 | 0 |
+| The same | 20M | `create`, 300k, 8 | | 3,137 | 43 / 34 | 0 of 1; 0 | 0.7 | 0 |
+
+The echo's p99 at 1,500,000/s was 1.4 and 1.3 on E, and over 100 on F. On G it was, in order, 29, over 100, 5.4, 10, 1.4, 1.5, 1.3, 1.6 and 23. On H it was 16, 1.6, 2.2, 1.7 and 60. On G it had 0.6 to 0.7 up to 950,000/s, at 11 µs a side, and saturated at 1,700,000/s.
+The alternation with 0.2.0 and the other workloads on G, and etcd on H, are in [the manual](../../docs/performance.md). 0.2.0 had more steal time in two of its three runs, but in the third it had less, and a lookup p99 of 39 against 2.5.
+
+### The write p99: a wrong guess, and the cause
+
+**We expected the commit interval to decide it.** On E, one run switched the variant every second, in random order, for 30 s each. Cells are medians of the seconds.
+
+| Commits every; appends every | Writes over 10 ms | Slowest write | Cores that the nodes left idle |
+| --- | --- | --- | --- |
+| **2 ms; 0.8 ms, unchanged** | 0.25% | 15.5 | 5.7 |
+| 1 ms; 0.8 ms | 0.53% | 15.4 | 5.6 |
+| 0.5 ms; 0.8 ms | 0.59% | 15.3 | 5.4 |
+| 2 ms; 0.4 ms | 0.23% | 14.5 | 5.8 |
+| 1 ms; 0.4 ms | 0.24% | 13.8 | 5.5 |
+| At once; 0.4 ms | 0.33% | 14.0 | 5.1 |
+
+The quartiles overlap for all. The fifth variant lowered the median write from 2.8 to 1.9 ms, but not the tail, so both intervals stay. At 640,000/s, rounds every 0.3 ms, node polls every 70 µs, and client polls 0.6 or 1.5 times as far apart gained nothing either.
+
+Every missed window had slow syncs on all eight nodes at once. Their maxima were mostly near 8.7 and 12.5 ms: multiples of the kernel's tick of 4 ms, plus a normal sync. A trace of the block layer and the work queues on F showed
+the worker that continues a direct write waiting for over 2 ms 529 times in 15 s, always on the core of the disk's interrupt. **The thread that we had added to keep that core from halting caused it;** [its entry](idle-spinning.md#the-spinning-thread-delayed-the-logs-syncs) has the mechanism.
+On F, which had much steal time, with 10 s for each variant:
+
+| Spinning threads | Syncs over 4 ms | Writes over 10 ms | Lookups over 2 ms |
+| --- | --- | --- | --- |
+| Unchanged | 5.9% | 1.8% | 4.1% |
+| None on the interrupt core | 3.7% | 3.0% | 1.4% |
+| That one yields | 3.5% | 0.24% | 2.2% |
+| **All yield** | 2.0% | 0.22% | 1.1% |
+| None at all | 1.5% | 0.62% | 7.0% |
+
+On quiet hosts, 1.4 to 3.7% of the syncs took over 4 ms before (E), and 0.15% after (G). The write p99 fell from 10.5 ms at 640,000/s to 5.2 at 750,000/s.
+The [shorter directory transactions](directory-transaction-latency.md) were not measured alone on 32 cores. With both changes, the slowest checkpoint rename of five took 6.7 ms, and the slowest removal 5.8; on E, 10.3 and 9.5.
+
+### The lookup p99 at 750,000/s
+
+| Windows from, s | Lookup p99 of each | A snapshot was written | Checkpoint burst |
+| --- | --- | --- | --- |
+| 0 | **2.0**, 1.6, **2.6** | 0 to 6, and 19 to 37 s | Yes |
+| 30 | 1.5, 1.5, 1.4 | Until 37 s | |
+| 60 | 1.7, 1.5, 1.5 | | Yes |
+| 90 | 1.6, 1.3, 1.5 | | |
+| 120 | 1.6, 1.6, 1.7 | | Yes |
+| 150 | 1.5, 1.7, 1.5 | Throughout | |
+| 180 | **2.2, 2.4, 12** | Throughout | Yes |
+| 210 | 1.8, 1.5, 1.7 | Throughout | |
+| 240 | **2.7, 2.4, 2.4** | Throughout | Yes |
+| 270 | 2.0, just within the limit; 1.9, 1.7 | Throughout | |
+
+All eight misses had both a snapshot and a burst, and neither alone caused one. In two of the three traced windows, one node's queue reached 33 ms. The window of 12 ms was not traced.
+Whether the snapshot's thread delays the node through their shared cores or through the pages that a write must copy is open. The next experiment is a longer pause between a snapshot's steps while the loop is over 70% busy.
+
+### The misses at 600,000/s
+
+| Run | Window, s | Miss | Steal, s | Cause |
+| --- | --- | --- | --- | --- |
+| Second | 0 | Lookup p99 2.3 | 0.7 | A snapshot and a hot split at the run's start, with steal time |
+| Second | 20 | Write p99 37 | 0.1 | Syncs of up to 50 ms on three nodes. The disk's cause was not traced |
+| Second | 40 | Not a p99 | 0.2 | Not traced |
+| Third | 20 | Lookup p99 2.1 | 0.3 | A snapshot in a burst |
+| Third | 60 | Lookup p99 2.1 | 0.2 | The hot split, with its walks of the partitions, and a snapshot |
+| Third | 70; 80 | Lookup p99 3.6, and write p99 10.4; lookup p99 2.7 | 0.7; 0.7 | Probably steal time in a burst. A snapshot ended at 76 s |
+| Third | 250 | Lookup p99 10 | 0.1 | In a burst, without a snapshot; not traced |
+
+The first run missed six valid windows, with lookup p99s of 2.1 to 4.1 and 0.6 to 0.9 s of steal time. So steal time below the limit for a void window suffices for a miss at this rate.
+**The choice of 600,000/s was a mistake.** There was time for only one more series, and we expected 80% of 750,000/s to leave enough margin. 450,000/s has a lookup p99 of 1.2 ms and might have counted, but it ran for only 20 s.
+
+### Why requests failed
+
+The records of the two earlier runs with failures lack the error codes, so their causes are inferred. G repeated the first: with 17 to 19 cores withheld, the capacity was 126,000 to 159,000/s. Of the failures at higher rates, over 99% were `not_sent`, because
+a generator was over 10 s late. The run of 360,000/s below had the same signature, a p99 at the timeout. The run of 520,000/s had little steal time, but a real-time generator on the interrupt core, which raised the mean sync to 5 to 7 ms; it was not repeated.
+
+Not all failures are the generators'. G's run of 300 s had 253,436 writes with `outcome_unknown`, and it had not recovered in its last 30 s, which had little steal time: the lookup p99 was still 5 s.
+`create` at 1.3 times its capacity also timed out 5% of its writes within 10 s, with 1.8 attempts for each. So **an overload that lasts as long as the timeout fails requests**, which is a known issue. Its 33 µs a create are worse than the 26.7 of 16 nodes of one thread, which served 500,000/s; that was not traced.
+
+**Not run:** 973d2c8, `peak` at 1.5 times the capacity on a quiet host, and the [`LocationCache`](node-cpu.md) by itself, which therefore stays.
+
+## The series with profile-guided optimization
+
+**Result at that time.** None of five runs of 300 s with 200M entries counts. Steal time voided three, one had a wrong layout, and the quiet one missed three windows through a checkpoint's last writes.
 With 20M entries, 750,000/s has a lookup p99 of 1.9 ms and a write p99 of 9.9. At 650,000/s, 0.2.0 has 153 to 369 ms where this build has 1.4 to 1.7. At 900,000/s the generators are saturated.
 
-## Runs
+### Runs
 
 Four virtual machines of 32 Zen 3 threads, A to D. We gave back seven more for their steal time. The default is 8 pinned real-time nodes of two threads, 15 generators, 25,000 clients and profile-guided optimization (PGO).
 No answer was wrong. Times are in ms.
@@ -33,7 +143,7 @@ No answer was wrong. Times are in ms.
 The echo's p99 at 1,500,000/s was 23 and 2.1 on A, 47 and 1.2 on B, 5.3 and 1.9 on C, and 2.6, 1.1, 1.3 and 2.1 on D, at 8.1 to 8.9 µs a side. It never ran during D's periods of steal time.
 A script lowered the rate after each run that did not count. That was a mistake: the misses did not come from the rate, and the only quiet 300 s went to 270,000/s.
 
-## What we found
+### What we found
 
 - **A checkpoint's end misses the SLO at any rate.** The window after a burst holds only a few writes of that class: the markers, the rename of the fragmented directory, and the removal of the previous one. Its p99 is thus its slowest write,
   which took 11.8, 12.1 and 15.1 ms at 270,000/s. The two valid misses at 450,000/s are windows at the same offset in the cycle. We suspect the two transactions, which need several commits in sequence, but did not trace them.
@@ -47,7 +157,7 @@ A script lowered the rate after each run that did not count. That was a mistake:
 - **The first second after a restart** has cold directory caches: tree searches took a quarter of a core more, and the lookup p99 of that window was 96 ms at 650,000/s. `scripts/measure-peak` now warms the nodes for 20 s.
 - **A hot directory's split** cost the loops 0.12 cores for the route feed and about 0.3 for redirects, on B. The profile was not repeated after the encoded locations were cached.
 
-## The load of 200M entries
+### The load of 200M entries
 
 | Build | Seconds | Snapshots written; sent | Elections |
 | --- | --- | --- | --- |

@@ -24,5 +24,5 @@ With 2M files in one directory, on 3 local nodes with 3 shards and 43 partitions
 
 ## Tests
 
-Six injected bugs each drop one of the checks, and `tests/cluster/test_seals.py` fails with each. The combination simulator publishes and removes versions among the other features.
+Six injected bugs each drop one of the checks, and `tests/cluster/namespace/test_seals.py` fails with each. The combination simulator publishes and removes versions among the other features.
 Its quota checker first reported a write that waited for an undecided transaction as refused for no reason, and now exempts a path that a transaction has locked.

@@ -72,8 +72,10 @@ def _list_transactions(file_system: AbstractFileSystem) -> list[Transaction]:
 
 def _select_transactions(cache: AbstractFileSystem) -> list[Transaction]:
     """Prefers the transactions that the calling thread or task has started."""
-    transactions = [each for each in _list_transactions(cache) if each.is_open()]
-    return [each for each in transactions if each.is_started_by_caller()] or transactions
+    transactions = [transaction for transaction in _list_transactions(cache)
+                    if transaction.is_open()]
+    return [transaction for transaction in transactions
+            if transaction.is_started_by_caller()] or transactions
 
 
 def _resolve_path(cache: AbstractFileSystem, path: str) -> tuple[str, list[CacheEntry]]:
@@ -170,9 +172,9 @@ def _adapt_check_file(check_file: Callable[..., Any]) -> Callable[..., Any]:
     def find_local_file(cache: AbstractFileSystem, path: str) -> Any:
         """A transaction reads its own writes from their staging files."""
         if find_wrapped_ridgeway(cache) is not None and (selected := _select_transactions(cache)):
-            writers = _list_writers([each.find_readable_files() for each in selected],
+            writers = _list_writers([transaction.find_readable_files() for transaction in selected],
                                     _resolve_path(cache, path)[0])
-            writer = next((each for each in writers if each.closed), None)
+            writer = next((candidate for candidate in writers if candidate.closed), None)
             if isinstance(writer, CacheWriter):
                 details = {"original": path, "fn": writer.name, "blocks": True}
                 return (writer.name if isinstance(cache, SimpleCacheFileSystem)

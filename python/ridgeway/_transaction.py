@@ -121,7 +121,8 @@ class Transaction(fsspec.transaction.Transaction):
         self._pending: dict[_Owner, PendingFiles] = {}
         self._superseded_owners: set[_Owner] = set()
         self._wrapping_transactions: set[weakref.ref[Transaction]] = set()
-        for references in (each._wrapping_transactions for each in wrapped_transactions):
+        for wrapped_transaction in wrapped_transactions:
+            references = wrapped_transaction._wrapping_transactions
             references.add(weakref.ref(self, references.discard))
 
     def __enter__(self) -> Transaction:
@@ -149,9 +150,9 @@ class Transaction(fsspec.transaction.Transaction):
     def _find_owner(self, is_eligible: Callable[[_Owner, PendingFiles], bool]) -> _Owner:
         """Prefers the caller's own transaction, and then the one in which its event loop runs."""
         owner = _get_current_owner()
-        open_owners = [each for each, pending in list(self._pending.items())
-                       if each.fork_count == owner.fork_count
-                       and (each == owner or is_eligible(each, pending))]
+        open_owners = [candidate for candidate, pending in list(self._pending.items())
+                       if candidate.fork_count == owner.fork_count
+                       and (candidate == owner or is_eligible(candidate, pending))]
         if owner in open_owners or not open_owners:
             return owner
         if owner._replace(task=None) in open_owners:

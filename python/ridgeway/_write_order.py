@@ -30,8 +30,8 @@ class TrackedFile:
 
     def has_contents_of(self, entry: Entry | None) -> bool:
         """Ignores the version, which `touch` changes. A missing file equals an empty one."""
-        first, second = ((each.size, list(each.locations)) if each else (0, [])
-                         for each in (self.entry, entry))
+        first, second = ((file.size, list(file.locations)) if file else (0, [])
+                         for file in (self.entry, entry))
         return first == second
 
 

@@ -1,12 +1,7 @@
 find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
-find_package(simdjson REQUIRED)
-find_package(tomlplusplus REQUIRED)
-find_library(CSV_LIBRARY csv REQUIRED)
 
-ridgeway_add_library(cli ridgeway_client ridgeway_mount_fuse ridgeway_recovery ridgeway_storage CLI11::CLI11
-  nlohmann_json::nlohmann_json simdjson::simdjson tomlplusplus::tomlplusplus
-  ${CSV_LIBRARY} PkgConfig::zstd)
+ridgeway_add_library(cli ridgeway_backup ridgeway_deployment ridgeway_mount_fuse ridgeway_scan
+  CLI11::CLI11)
 set_source_files_properties(command.cc PROPERTIES
   COMPILE_DEFINITIONS RIDGEWAY_VERSION="${PROJECT_VERSION}")
 

@@ -3,10 +3,10 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
+#include "admin/errors.h"
+#include "admin/output.h"
 #include "base/host_resources.h"
 #include "base/standard_descriptors.h"
-#include "cli/errors.h"
-#include "cli/output.h"
 
 namespace ridgeway {
 namespace {

@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
+#include "admin/parsing.h"
+#include "admin/session.h"
 #include "base/errors.h"
-#include "cli/parsing.h"
-#include "cli/session.h"
 
 namespace CLI {
 class App;

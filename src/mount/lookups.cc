@@ -175,7 +175,10 @@ Async<Status> FileSystem::RefreshDirectory(NodePointer directory) {
   co_await lock;
   Result<Entry> entry = co_await calls_.Lookup(Target(directory));
   if (entry.ok() && !entry->is_directory()) {
-    entry = Status(ErrorCode::kNotDirectory, "it is a file");
+    entry =
+        Status(ErrorCode::kNotDirectory,
+               entry->is_symlink() ? "it is a symbolic link; pass the output of `ridgeway resolve`"
+                                   : "it is a file");
   }
   if (entry.ok()) {
     directory->entry = std::move(*entry);

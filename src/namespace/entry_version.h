@@ -6,7 +6,8 @@
 
 // The version that a client sees is the sum of a base, which is a keyed hash of the entry's id, and
 // the stored `version`, which counts the entry's writes from 1. So two files at one path have
-// different versions, and no entry stores more than its counter. See journal/versions-and-ids.md.
+// different versions, and no entry stores more than its counter. See
+// journal/design/versions-and-ids.md.
 namespace ridgeway {
 
 // Exceeds every counter, so a version from release 0.1.0, which had no base, matches no entry.

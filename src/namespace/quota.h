@@ -9,7 +9,7 @@
 
 // The replicated part of quotas. A quota's directory is a boundary, so each partition is wholly
 // inside or outside it, and its usage is a sum over partitions. For a partition without a
-// pb::QuotaState, each function returns at once. See journal/quotas.md.
+// pb::QuotaState, each function returns at once. See journal/design/quotas.md.
 namespace ridgeway {
 
 // Apply counts a subtree that enters or leaves a partition only up to this size. After a larger

@@ -17,7 +17,7 @@ namespace ridgeway {
 
 // Keeps the node's ClusterTime, by reading the clocks of a few other nodes every second. The wall
 // time is the median over the failure domains, because the nodes of one host share a clock. The
-// issue time is the maximum over the nodes. See journal/cluster-time.md.
+// issue time is the maximum over the nodes. See journal/design/cluster-time.md.
 //
 // An estimate of the wall time is confirmed once two independent clocks have agreed with it. The
 // monotonic clock keeps it valid from then on, so it decides between two clocks that disagree.

@@ -68,7 +68,8 @@ struct NodeConfig {
   // Binds the event loop to this core, counted from 0 among those that the process may use, and the
   // I/O thread to the next. That
   // keeps the kernel from placing two loops on one core, which costs milliseconds of tail latency.
-  // Off by default, because it harms where other work uses the core. See journal/batching.md.
+  // Off by default, because it harms where other work uses the core. See
+  // journal/design/batching.md.
   std::optional<uint32_t> core_index;
 };
 

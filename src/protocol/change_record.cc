@@ -1,5 +1,7 @@
 #include "protocol/change_record.h"
 
+#include <xxhash.h>
+
 #include <array>
 #include <cstring>
 
@@ -24,6 +26,10 @@ size_t StartFeedRecord(const FeedRecord& record, std::string& output) {
 void FinishFeedRecord(size_t start_offset, std::string& output) {
   const auto length = static_cast<uint32_t>(output.size() - start_offset - sizeof(uint32_t));
   std::memcpy(&output[start_offset], &length, sizeof(length));
+}
+
+uint64_t ExtendHistoryHash(uint64_t history_hash, std::string_view encoded) {
+  return XXH3_64bits_withSeed(encoded.data(), encoded.size(), history_hash);
 }
 
 bool DecodeFeedRecord(std::string_view encoded, FeedRecord& record) {

@@ -56,6 +56,10 @@ inline std::string_view ReadFeedRecord(ByteReader& reader) {
   return reader.ReadRaw(reader.ReadFixed<uint32_t>());
 }
 
+// Takes a result of ReadFeedRecord. An older copy of a shard's disks issues sequences again, so
+// only this hash of all earlier records identifies a position.
+uint64_t ExtendHistoryHash(uint64_t history_hash, std::string_view encoded);
+
 // Takes a result of ReadFeedRecord. Returns false if it is malformed.
 bool DecodeFeedRecord(std::string_view encoded, FeedRecord& record);
 

@@ -84,6 +84,7 @@ ScanSelector::Scope ScanSelector::GetScope(std::string_view directory) const {
 
 bool ScanSelector::MatchesAttributes(const Entry& entry) const {
   if (entry.is_directory() ? filter_.omits_directories() : filter_.omits_files()) return false;
+  if (filter_.omits_unshared_entries() && !entry.is_shared()) return false;
   const auto is_in_filter = [&](const Location& location) {
     return LocationFilter::MayContain(filter_.location_filter(), location);
   };

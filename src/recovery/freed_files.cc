@@ -55,10 +55,10 @@ Result<FileScan> ScanFiles(InventoryCut& cut, const pb::ShardInventory& inventor
 
 }  // namespace
 
-Result<FreedLocations> FreedLocations::Read(InventoryCut& cut) {
+Result<FreedLocations> FreedLocations::Read(InventoryCut& cut, const PartitionGraph& graph) {
   FreedLocations freed;
   if (IsBugInjected("recovery_revives_freed_files")) return freed;
-  freed.may_lack_settings_ = cut.offline_shards().size() == cut.shard_count();
+  freed.may_lack_settings_ = MayLackGarbageSettings(graph, cut.offline_shards());
   std::map<ShardId, pb::InventoryRequest> requests;
   for (ShardId shard = kFirstShard; shard <= cut.shard_count(); ++shard) {
     requests[shard].set_first_freed_sequence(0);

@@ -14,7 +14,7 @@ namespace ridgeway::recovery {
 // The locations that a collector has acknowledged, or may have received.
 class FreedLocations {
  public:
-  static Result<FreedLocations> Read(InventoryCut& cut);
+  static Result<FreedLocations> Read(InventoryCut& cut, const PartitionGraph& graph);
 
   bool empty() const { return locations_.empty(); }
   bool Contains(const Location& location) const;
@@ -26,7 +26,7 @@ class FreedLocations {
  private:
   std::vector<std::pair<uint64_t, uint32_t>> locations_;  // Sorted by object and server.
   std::map<ShardId, int64_t> forgotten_release_times_us_;
-  bool may_lack_settings_ = false;  // Every shard is offline, so all may have missed an enabling.
+  bool may_lack_settings_ = false;  // All shards may have missed an enabling.
 };
 
 // Moves each file of an offline shard that has one of `freed` to lost+found. Requires that the

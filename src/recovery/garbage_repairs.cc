@@ -1,6 +1,27 @@
+#include <algorithm>
+
+#include "base/path.h"
 #include "recovery/repair_plan.h"
 
 namespace ridgeway::recovery {
+namespace {
+
+// A shard that was added after the last change of the settings gets them with its first partition.
+bool MayAwaitGarbageSettings(const pb::ShardInventory& inventory) {
+  return inventory.space().garbage_queue().header().settings().version() == 0 &&
+         std::ranges::all_of(inventory.space().partitions(), [](const pb::Partition& partition) {
+           return IsTrashPath(partition.route().prefix());
+         });
+}
+
+}  // namespace
+
+bool MayLackGarbageSettings(const PartitionGraph& graph,
+                            const std::set<ShardId>& recovered_shards) {
+  return std::ranges::all_of(graph.inventories(), [&](const pb::ShardInventory& inventory) {
+    return recovered_shards.contains(inventory.shard()) || MayAwaitGarbageSettings(inventory);
+  });
+}
 
 RepairPlan PlanGarbageConfiguration(const PartitionGraph& graph) {
   pb::GarbageQueueHeader newest;

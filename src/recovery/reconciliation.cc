@@ -64,7 +64,7 @@ class Reconciler {
     const PartitionGraph graph(std::move(inventories));
     AddStoredFindings(graph);
     if (phase_ == Phase::kDeliverCommits) {
-      RIDGEWAY_ASSIGN_OR_RETURN(freed_locations, FreedLocations::Read(*cut));
+      RIDGEWAY_ASSIGN_OR_RETURN(freed_locations, FreedLocations::Read(*cut, graph));
       report_.freed_locations = std::move(freed_locations);
     }
     if (offline_shards_.empty()) {
@@ -148,7 +148,9 @@ class Reconciler {
         }
       }
     }
-    report_.may_lack_garbage_settings = report_.shards.size() == graph.inventories().size();
+    std::set<ShardId> recovered_shards;
+    for (const auto& [shard, summary] : report_.shards) recovered_shards.insert(shard);
+    report_.may_lack_garbage_settings = MayLackGarbageSettings(graph, recovered_shards);
   }
 
   Status RaiseFileVersions(const PartitionGraph& graph) {
@@ -166,6 +168,9 @@ class Reconciler {
 
   // The routes of all shards are complete before the first goes online.
   Status PutShardsOnline(const PartitionGraph& graph) {
+    // An online shard must not issue a version that the lost log may have issued.
+    RIDGEWAY_CHECK(phase_ == Phase::kRepairNamespace &&
+                   std::ranges::none_of(graph.inventories(), HasUnraisedVersions));
     RepairPlan plan;
     std::vector<ControlCall> probes;
     for (const ShardId shard : offline_shards_) {
@@ -183,6 +188,7 @@ class Reconciler {
   }
 
   Status ExecuteAndAdvance(const RepairPlan& plan, Phase next_phase) {
+    RIDGEWAY_CHECK(next_phase > phase_);
     RIDGEWAY_RETURN_IF_ERROR(ExecutePlan(plan));
     phase_ = next_phase;
     return {};
@@ -198,6 +204,7 @@ class Reconciler {
       stored.set_path(finding.second);
     }
     if (!new_findings.empty()) {
+      RIDGEWAY_CHECK(!offline_shards_.empty());
       RIDGEWAY_RETURN_IF_ERROR(SendRepairs(*offline_shards_.begin(), new_findings));
     }
     report_.findings.insert(plan.findings.begin(), plan.findings.end());

@@ -27,7 +27,7 @@ struct ReconciliationReport {
   std::map<ShardId, Shard> shards;  // Those that were offline.
   Findings findings;
   uint64_t duplicate_count = 0;  // Of the entries that were removed, since another shard has them.
-  bool may_lack_garbage_settings = false;  // No shard has its whole log.
+  bool may_lack_garbage_settings = false;  // No shard in use has its whole log.
   FreedLocations freed_locations;
   bool may_lack_freed_locations = false;
 };

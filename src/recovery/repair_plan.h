@@ -36,6 +36,8 @@ struct RepairPlan {
 // Gives the offline shards the newest garbage settings, and the suspensions of the online shards.
 // Adds Repair.skip_counters if an earlier release began the recovery.
 RepairPlan PlanGarbageConfiguration(const PartitionGraph& graph);
+// Returns true if only `recovered_shards` can have received the last change of those settings.
+bool MayLackGarbageSettings(const PartitionGraph& graph, const std::set<ShardId>& recovered_shards);
 
 // transaction_repairs.cc
 // Commits the intents that a committed record names, if an offline shard has either of them.

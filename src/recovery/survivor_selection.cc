@@ -22,6 +22,7 @@ std::pair<uint64_t, uint64_t> GetLastPosition(const pb::ReplicaProbe& probe) {
 
 template <typename Projection>
 const pb::ReplicaProbe& FindMaximum(const ProbesByNode& probes, Projection project) {
+  RIDGEWAY_CHECK(!probes.empty());
   const auto project_item = [&](const auto& item) { return std::invoke(project, item.second); };
   return std::ranges::max_element(probes, {}, project_item)->second;
 }
@@ -36,6 +37,20 @@ Status CheckMajorityIsLost(GroupId group, const NodeList& voters,
       "shard {} has not lost its majority: nodes {} of its voters [{}] answer; if it elects no "
       "leader, stop those whose disks are old or damaged",
       group, answering_voters, fmt::join(voters, ", "));
+}
+
+// A node whose disk was ever rolled back votes in a new group only after all voters have answered.
+// So such a group can have a quorum that answers, and still never get a first leader.
+bool AwaitsFirstLeaderAndVoter(const pb::ReplicaProbe& newest_map,
+                               const pb::ReplicaProbe::Replica& survivor,
+                               const ProbesByNode& probes) {
+  const uint64_t bootstrap_term =
+      raft::GetFirstTerm(raft::GetIncarnation(survivor.last_term())) + 1;
+  const auto is_leader = [](const auto& item) { return item.second.replica().is_leader(); };
+  const auto has_answered = [&](NodeId voter) { return probes.contains(voter); };
+  return newest_map.observed_term() == 0 && survivor.last_term() == bootstrap_term &&
+         std::ranges::none_of(probes, is_leader) &&
+         !std::ranges::all_of(survivor.voters(), has_answered);
 }
 
 // A collector can get a location that a replica still has only after the replica was replaced, and
@@ -73,7 +88,8 @@ Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode&
       has_newest_membership ? survivor.replica().voters() : newest_map.observed_voters();
   const pb::VoterReplacement& replacement =
       has_newest_membership ? survivor.replica().replacement() : newest_map.observed_replacement();
-  RIDGEWAY_RETURN_IF_ERROR(CheckMajorityIsLost(group, voters, replacement, probes));
+  if (!AwaitsFirstLeaderAndVoter(newest_map, survivor.replica(), probes))
+    RIDGEWAY_RETURN_IF_ERROR(CheckMajorityIsLost(group, voters, replacement, probes));
   if (!survivor.replica().has_state() && !allows_empty) {
     return MakeArgumentError(
         "none of the nodes {} answers with a loaded replica of shard {}; start one, or pass "
@@ -93,6 +109,8 @@ Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode&
                        ? survivor.node()
                        : FindMaximum(probes, rank_for_empty_replica).node());
   request.set_incarnation(raft::GetIncarnation(get_term(FindMaximum(probes, get_term))) + 1);
+  // The new terms must outrank every entry that the survivor or a returning replica has.
+  RIDGEWAY_CHECK(raft::GetFirstTerm(request.incarnation()) > get_term(survivor));
   request.set_is_former_voter(survivor.replica().has_state() &&
                               std::ranges::count(voters, survivor.node()) == 0);
   const auto later_term = std::ranges::upper_bound(

@@ -17,7 +17,7 @@ inline constexpr EntryId kWithdrawnRouteId = UINT64_MAX;
 // The latest changes of a node's route table, which ride on ordinary replies. Without them, each
 // client would pay a redirect for each moved partition, at the shard that shed it for being too
 // busy. Every node numbers the changes alike, so a client's position is valid on all of them, and
-// no node keeps state for a client. See journal/client-routing.md.
+// no node keeps state for a client. See journal/design/client-routing.md.
 class RouteFeed {
  public:
   // Keeps a reply with changes within one datagram.

@@ -39,7 +39,7 @@ class File {
 
   // A hint, before any other call: bypass the page cache, until a write's offset or size is not a
   // multiple of 4,096. It makes a small write with its Sync about 20% cheaper in CPU and 10% faster
-  // (journal/file-io.md). Off by default, because every read then goes to the disk. Implies
+  // (journal/design/file-io.md). Off by default, because every read then goes to the disk. Implies
   // DisableCopyOnWrite.
   virtual void PreferDirectIo() {}
 

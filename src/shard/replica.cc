@@ -41,7 +41,9 @@ struct Leader {
         write_backlog(context, responder, writes),
         coordinator(context, commands, writes),
         boundary_merger(context, commands, coordinator),
-        splitter({context, commands, coordinator, writes}, load.hints()),
+        splitter(
+            {context, commands, coordinator, writes}, load.hints(),
+            [this](std::string_view path) { return calls.quotas().HasPendingRestriction(path); }),
         calls(context, read_barrier, commands, conflicts, coordinator, renames, writes,
               [this, &load](std::string_view destination) {
                 load.ObserveIncomingRename(destination);

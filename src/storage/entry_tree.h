@@ -81,8 +81,9 @@ class EntryTree {
   EraseResult EraseRange(DirectoryKey directory, HashRange range, size_t max_count,
                          DirectoryVisitor visitor);
 
-  // Visits every entry in order.
-  void ScanAll(EntryVisitor visitor) const;
+  // Visits in order the entries of all directories, from `first` on.
+  void ScanAll(EntryVisitor visitor, const EntryKey& first = {},
+               EntryFilter filter = AcceptAnyEntry) const;
 
   // Moves up to `max_page_count` pages, at 1 to 3 us each, so that the space that erases and
   // released copies left free returns to the kernel. Changes no entry. Returns true if it should

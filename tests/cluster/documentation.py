@@ -52,4 +52,4 @@ class Page:
 
 
 def list_manual_paths() -> list[Path]:
-    return sorted([*REPOSITORY_ROOT.glob("*.md"), *REPOSITORY_ROOT.glob("docs/*.md")])
+    return sorted([*REPOSITORY_ROOT.glob("*.md"), *REPOSITORY_ROOT.glob("docs/**/*.md")])

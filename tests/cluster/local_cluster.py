@@ -88,25 +88,30 @@ def bind_port(port: int, socket_type: int = socket.SOCK_STREAM) -> socket.socket
     return bound_socket
 
 
+def lock_free_port_range() -> socket.socket | None:
+    """Binds the last port of a free range, as a lock against concurrent test processes."""
+    for base_port in random.SystemRandom().sample(TEST_PORTS, len(TEST_PORTS)):
+        lock_port = base_port + PORTS_PER_CLUSTER - 1
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            lock = stack.enter_context(bind_port(lock_port))
+            for port in range(base_port, lock_port):
+                bind_port(port).close()
+                bind_port(port, socket.SOCK_DGRAM).close()
+            stack.pop_all()
+            return lock
+    return None
+
+
 @contextlib.contextmanager
 def reserve_ports() -> Iterator[int]:
     """Yields the first of PORTS_PER_CLUSTER - 1 free ports.
 
-    The last port of the range stays bound, as a lock against concurrent test processes.
+    A stopped cluster's connections occupy its range for the 60 s of TIME_WAIT, so many short tests
+    can use up all ranges.
     """
-    for base_port in random.SystemRandom().sample(TEST_PORTS, len(TEST_PORTS)):
-        lock_port = base_port + PORTS_PER_CLUSTER - 1
-        with contextlib.ExitStack() as stack:
-            try:
-                stack.enter_context(bind_port(lock_port))
-                for port in range(base_port, lock_port):
-                    bind_port(port).close()
-                    bind_port(port, socket.SOCK_DGRAM).close()
-            except OSError:
-                continue
-            yield base_port
-            return
-    raise RuntimeError(f"no free port range in {TEST_PORTS}")
+    lock = wait_until(lock_free_port_range, f"a free port range in {TEST_PORTS}", timeout_s=180)
+    with lock:
+        yield lock.getsockname()[1] - PORTS_PER_CLUSTER + 1
 
 
 class LocalCluster:

@@ -24,7 +24,7 @@ exec cat
 
 class PrivateRoot:
     def __init__(self, pid: int, mount_directory: Path) -> None:
-        self._command_prefix = ["nsenter", "--mount", "--net", "--target", str(pid),
+        self._command_prefix = ["nsenter", "--mount", "--net", "--root", "--target", str(pid),
                                 "chroot", str(mount_directory)]
         self.directory = Path(f"/proc/{pid}/root{mount_directory}")
 

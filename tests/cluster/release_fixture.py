@@ -17,6 +17,8 @@ from typing import Any
 import ridgeway
 
 from local_cluster import REPOSITORY_ROOT, VERSION, LocalCluster, wait_until
+from release_fixture_datasets import (DATASET_SERVERS, DATASETS_NAME, PARTS_NAME,
+                                      describe_datasets, write_dataset, write_objects)
 
 FIXTURES_DIRECTORY = REPOSITORY_ROOT / "tests" / "fixtures"
 ARCHIVE_NAME = "data.tar.xz"
@@ -140,7 +142,8 @@ def write_log_tail(cluster: LocalCluster, client: ridgeway.Client) -> None:
 
 def write_lifecycle_state(cluster: LocalCluster, client: ridgeway.Client, server: int) -> None:
     """Trashes a split tree, queues one location of the storage server `server`, sets a quota."""
-    cluster.run("garbage", "enable", "--delay", GARBAGE_DELAY_S + server)
+    # The files of create_entries share their locations.
+    cluster.run("garbage", "enable", "--delay", GARBAGE_DELAY_S + server, "--skip-check")
     client.set_quota("/split", entries=1000 + server)
     directory = f"/trashed-{server}"
     client.mkdir(directory)
@@ -174,18 +177,26 @@ def write_archive(cluster: LocalCluster, node_numbers: range, path: Path) -> Non
 def write_fixture(cluster: LocalCluster, output_directory: Path) -> None:
     cluster.start()
     cluster.run("admin", "balancer", "off")
+    cluster.run("changes", "enable")
     with ridgeway.Client(cluster.config_path) as client:
         create_entries(cluster, client)
         write_lifecycle_state(cluster, client, server=101)
+        write_dataset(cluster, client, DATASET_SERVERS[0])
         cluster.run("garbage", "disable")  # The updates that fill the logs reuse their locations.
         force_snapshots(cluster, client)
     node_numbers = replace_nodes(cluster)
     with ridgeway.Client(cluster.config_path) as client:
         force_packed_segments(cluster, client, node_numbers)
+        cursor = client.get_change_cursor().decode()
         write_log_tail(cluster, client)
         write_lifecycle_state(cluster, client, server=102)
+        write_dataset(cluster, client, DATASET_SERVERS[1])
+        write_objects(cluster, client, output_directory)
+    (output_directory / DATASETS_NAME).write_text(
+        json.dumps(describe_datasets(cluster, cursor)) + "\n")
     (output_directory / LIFECYCLE_NAME).write_text(json.dumps(describe_lifecycle(cluster)) + "\n")
     cluster.run("backup", output_directory / BACKUP_NAME)
+    cluster.run("backup", "--parts", output_directory / PARTS_NAME)
     (output_directory / EXPECTED_NAME).write_text(
         "".join(json.dumps(item) + "\n" for item in describe_cluster(cluster)))
     cluster.kill_all_nodes()
@@ -194,14 +205,15 @@ def write_fixture(cluster: LocalCluster, output_directory: Path) -> None:
 
 def main() -> None:
     output_directory = FIXTURES_DIRECTORY / VERSION
-    output_directory.mkdir(parents=True, exist_ok=True)
+    shutil.rmtree(output_directory, ignore_errors=True)
+    output_directory.mkdir()
     with tempfile.TemporaryDirectory(prefix="ridgeway-fixture-") as directory:
         cluster = LocalCluster(Path(directory), NODE_COUNT, BASE_PORT)
         try:
             write_fixture(cluster, output_directory)
         finally:
             cluster.kill_all_nodes()
-    size_bytes = sum(path.stat().st_size for path in output_directory.iterdir())
+    size_bytes = sum(path.stat().st_size for path in output_directory.rglob("*"))
     assert size_bytes < MAX_FIXTURE_BYTES, f"the fixture has {size_bytes} bytes"
     print(f"wrote {size_bytes} bytes to {output_directory}")
 

@@ -84,7 +84,7 @@ def test_readme_quick_start(create_cluster):
     cluster = create_cluster(start=False)
     (cluster.directory.parent / "build").mkdir()
     (cluster.directory.parent / "build" / "release").symlink_to(BUILD_DIRECTORY)
-    blocks = [code for code in Page("README.md").get_code("sh") if "cluster start" in code]
+    blocks = [code for code in Page("README.md").get_code("sh") if "ridgeway cluster" in code]
     output = run_shell(blocks, cluster,
                        {"cluster start": f"cluster start --base-port {cluster.base_port}"})
     assert "17:991" in output and re.search(r"17\D+991\)\]", output)
@@ -102,9 +102,12 @@ def test_clients_page(create_cluster):
     assert "committed 4000 files" in output and "resolved 4000 files" in output
 
 
-def test_datasets_page(cluster):
-    code, = Page("docs/datasets.md").get_code("python")
-    assert run_code([sys.executable, "-c", code], cluster, cluster.directory).count("part-0") == 1
+def test_upgrade_guide(create_cluster):
+    cluster = create_cluster()
+    with run_write_load(cluster):
+        run_shell(Page("docs/guides/upgrade.md").get_code("sh"), cluster)
+    assert cluster.get_status()["upgrade_held"] is False
+    cluster.run("restore", cluster.directory.parent / "before-upgrade.backup", "--verify-only")
 
 
 def test_changes_page(cluster):
@@ -164,7 +167,7 @@ def test_import_of_a_file_system(cluster, tmp_path):
     (tmp_path / "link").symlink_to("a b")
     for name in names:
         (tmp_path / name).write_text("data")
-    script, = Page("docs/command-line.md").get_code("bash", "Importing an existing file system")
+    script, = Page("docs/command-line.md").get_code("bash")
     run_shell([f"SOURCE={tmp_path}\n{script}"], cluster)
     entries = cluster.export_entries("/imported")
     assert len(entries) == 4 and entries["/imported/link"]["link_target"] == "a b"
@@ -180,7 +183,7 @@ def test_import_of_a_file_system_shares_hard_links(create_cluster, tmp_path):
     for name in ("single", "first"):
         (tmp_path / name).write_text("data")
     (tmp_path / "second").hardlink_to(tmp_path / "first")
-    script, = Page("docs/command-line.md").get_code("bash", "Importing an existing file system")
+    script, = Page("docs/command-line.md").get_code("bash")
     run_shell([f"SOURCE={tmp_path}\n{script}"], cluster)
     assert {path for path, entry in cluster.export_entries().items() if entry.get("is_shared")} == {
         "/imported/first", "/imported/second"}
@@ -191,7 +194,7 @@ def test_catch_up_deletes_nothing_after_a_failed_import(create_cluster, tmp_path
     cluster = create_cluster(node_count=1)
     (tmp_path / "output").touch()
     (tmp_path / "sample").touch()
-    script, = Page("docs/command-line.md").get_code("bash", "Importing an existing file system")
+    script, = Page("docs/command-line.md").get_code("bash")
     script = f"SOURCE={tmp_path}\n{script}"
     run_shell([script], cluster)
     (tmp_path / "output").unlink()

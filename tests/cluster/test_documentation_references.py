@@ -74,7 +74,8 @@ def test_unknown_commands_and_options_are_detected():
 
 def test_readme_links_to_every_page():
     linked_paths = {target.partition("#")[0] for target in Page("README.md").get_link_targets()}
-    page_paths = {f"docs/{path.name}" for path in REPOSITORY_ROOT.glob("docs/*.md")}
+    page_paths = {str(path.relative_to(REPOSITORY_ROOT))
+                  for path in REPOSITORY_ROOT.glob("docs/**/*.md")}
     assert page_paths - linked_paths == set()
 
 

@@ -1,9 +1,9 @@
 #include <memory>
 
 #include "base/check.h"
-#include "cli/transfer/entry_json.h"
-#include "cli/transfer/record_parser.h"
 #include "fuzz/targets.h"
+#include "transfer/entry_json.h"
+#include "transfer/record_parser.h"
 
 namespace ridgeway::fuzz {
 namespace {

@@ -3,7 +3,7 @@
 import pytest
 
 from expected_failure import convert_setup_assertions
-from local_cluster import wait_until
+from local_cluster import run_program, wait_until
 from mixed_cluster import CURRENT, PREVIOUS, run_previous_cluster
 from test_attributes_across_releases import evaluate, start_client
 
@@ -54,3 +54,32 @@ def test_previous_import_fails_or_keeps_the_mark(tmp_path):
                              program=PREVIOUS.get_program_path("ridgeway"))
         export = cluster.run("export", "/").stdout
     assert result.returncode != 0 or "is_shared" in export
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 shows a writer no queue")
+def test_writer_imports_no_queued_location_through_a_previous_node(tmp_path):
+    with convert_setup_assertions(), run_previous_cluster(tmp_path / "cluster") as cluster:
+        cluster.run("garbage", "enable", "--delay", 3600)
+        cluster.run("create", "/file", "--location", "7:1")
+        cluster.run("rm", "/file")
+        config_path = cluster.issue_config(tmp_path, "writer", "--write", "/",
+                                           authority_path=cluster.directory / "ca.pem")
+        result = run_program("ridgeway", "--config", config_path, "import", "-",
+                             stdin=b"path,locations\n/file,7:1\n", expected_status=None)
+    assert result.returncode != 0
+
+
+def test_imports_of_fresh_locations_succeed_during_a_roll(tmp_path):
+    with run_previous_cluster(tmp_path / "cluster") as cluster:
+        cluster.run("garbage", "enable", "--delay", 3600)
+        cluster.run("import", "-", stdin=b"path,locations\n/team/old/file,7:100\n")
+        cluster.run("rm", "-r", "/team/old")
+        writer_path = cluster.issue_config(tmp_path, "writer", "--write", "/team",
+                                           authority_path=cluster.directory / "ca.pem")
+        cluster.restart_nodes([1, 2], CURRENT)
+        for number, config_path in enumerate([writer_path] * 20 + [cluster.config_path]):
+            run_program("ridgeway", "--config", config_path, "--timeout", 60, "import", "-",
+                        stdin=f"path,locations\n/team/{number},7:{number}\n".encode())
+        result = cluster.run("import", "-", stdin=b"path,locations\n/copy,7:100\n",
+                             expected_status=1)
+        assert "in the trash" in result.stderr

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/deployment/node_directory.h"
+#include "deployment/node_directory.h"
 
 namespace ridgeway::verify {
 

@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
+#include "admin/output.h"
 #include "bench/verify/workload.h"
-#include "cli/output.h"
 
 namespace ridgeway::verify {
 namespace {

@@ -4,10 +4,10 @@
 #include <random>
 #include <thread>
 
+#include "admin/output.h"
 #include "base/check.h"
 #include "base/errors.h"
 #include "bench/verify/cluster/history_file.h"
-#include "cli/output.h"
 
 namespace ridgeway::verify {
 namespace {

@@ -1,8 +1,8 @@
 #include "bench/verify/cluster/run_program.h"
 
 #include "base/errors.h"
-#include "cli/deployment/process.h"
-#include "cli/deployment/text_file.h"
+#include "deployment/process.h"
+#include "deployment/text_file.h"
 
 namespace ridgeway::verify {
 

@@ -10,16 +10,16 @@
 #include <csignal>
 #include <thread>
 
+#include "admin/errors.h"
+#include "admin/output.h"
+#include "admin/wait.h"
 #include "base/address.h"
 #include "base/check.h"
 #include "bench/verify/cluster/node_metrics.h"
-#include "cli/deployment/config_files.h"
-#include "cli/deployment/node_set.h"
-#include "cli/deployment/process.h"
-#include "cli/errors.h"
-#include "cli/output.h"
-#include "cli/wait.h"
 #include "client/control.h"
+#include "deployment/config_files.h"
+#include "deployment/node_set.h"
+#include "deployment/process.h"
 
 namespace ridgeway::verify {
 namespace {

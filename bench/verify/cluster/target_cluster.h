@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "bench/verify/cluster/private_network.h"
-#include "cli/deployment/local_cluster.h"
-#include "cli/deployment/node_directory.h"
+#include "deployment/local_cluster.h"
+#include "deployment/node_directory.h"
 #include "protocol/control.pb.h"
 #include "ridgeway/client.h"
 

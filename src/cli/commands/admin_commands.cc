@@ -3,17 +3,17 @@
 #include <algorithm>
 #include <set>
 
+#include "admin/environment.h"
+#include "admin/json_string.h"
+#include "admin/nested_migration.h"
+#include "admin/output.h"
+#include "admin/parsing.h"
+#include "admin/wait.h"
 #include "base/check.h"
 #include "base/ids.h"
 #include "base/name_hash.h"
 #include "base/path.h"
 #include "cli/commands/commands.h"
-#include "cli/environment.h"
-#include "cli/json_string.h"
-#include "cli/nested_migration.h"
-#include "cli/output.h"
-#include "cli/parsing.h"
-#include "cli/wait.h"
 #include "client/control.h"
 
 namespace ridgeway {

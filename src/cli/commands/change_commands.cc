@@ -1,18 +1,18 @@
 #include <algorithm>
 
+#include "admin/concurrent_calls.h"
+#include "admin/interrupt.h"
+#include "admin/json_string.h"
+#include "admin/output.h"
+#include "backup/backup_reader.h"
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/feature_version.h"
 #include "base/path.h"
-#include "cli/backup/backup_reader.h"
 #include "cli/commands/commands.h"
-#include "cli/concurrent_calls.h"
-#include "cli/interrupt.h"
-#include "cli/json_string.h"
-#include "cli/output.h"
-#include "cli/transfer/entry_json.h"
 #include "client/control.h"
 #include "protocol/change_record.h"
+#include "transfer/entry_json.h"
 
 namespace ridgeway {
 namespace {

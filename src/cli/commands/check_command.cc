@@ -2,14 +2,14 @@
 
 #include <fmt/ranges.h>
 
+#include "admin/cut/audit_report.h"
+#include "admin/cut/cluster_cut.h"
+#include "admin/cut/cut_retry.h"
+#include "admin/environment.h"
+#include "admin/garbage/live_locations.h"
+#include "admin/json_string.h"
 #include "base/check.h"
 #include "cli/commands/commands.h"
-#include "cli/cut/audit_report.h"
-#include "cli/cut/cluster_cut.h"
-#include "cli/cut/cut_retry.h"
-#include "cli/environment.h"
-#include "cli/garbage/live_locations.h"
-#include "cli/json_string.h"
 
 namespace ridgeway {
 namespace {

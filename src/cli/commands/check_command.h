@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "cli/file_scrub.h"
-#include "cli/session.h"
+#include "admin/file_scrub.h"
+#include "admin/session.h"
 
 namespace ridgeway {
 

@@ -3,15 +3,15 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "admin/json_string.h"
+#include "admin/output.h"
+#include "admin/revocation_check.h"
+#include "backup/file_kind.h"
 #include "base/check.h"
 #include "cli/commands/commands.h"
-#include "cli/deployment/config_files.h"
-#include "cli/deployment/host_addresses.h"
-#include "cli/deployment/text_file.h"
-#include "cli/file_kind.h"
-#include "cli/json_string.h"
-#include "cli/output.h"
-#include "cli/revocation_check.h"
+#include "deployment/config_files.h"
+#include "deployment/host_addresses.h"
+#include "deployment/text_file.h"
 #include "runtime/security/certificate_authority.h"
 #include "runtime/security/openssl.h"
 #include "runtime/security/serial_number.h"

@@ -1,10 +1,10 @@
+#include "admin/json_string.h"
+#include "admin/output.h"
 #include "base/check.h"
 #include "base/path.h"
 #include "cli/commands/commands.h"
-#include "cli/deployment/host.h"
-#include "cli/deployment/local_cluster.h"
-#include "cli/json_string.h"
-#include "cli/output.h"
+#include "deployment/host.h"
+#include "deployment/local_cluster.h"
 
 namespace ridgeway {
 namespace {

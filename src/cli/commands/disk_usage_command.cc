@@ -2,13 +2,13 @@
 
 #include <map>
 
+#include "admin/json_string.h"
+#include "admin/output.h"
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
 #include "cli/commands/commands.h"
-#include "cli/json_string.h"
-#include "cli/output.h"
-#include "cli/scan/subtree_scan.h"
+#include "scan/subtree_scan.h"
 
 namespace ridgeway {
 namespace {

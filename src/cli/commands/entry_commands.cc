@@ -1,12 +1,12 @@
+#include "admin/json_string.h"
+#include "admin/output.h"
 #include "base/attribute_block.h"
 #include "base/check.h"
 #include "base/path.h"
 #include "cli/commands/commands.h"
-#include "cli/json_string.h"
-#include "cli/output.h"
-#include "cli/transfer/attribute_fields.h"
-#include "cli/transfer/entry_json.h"
-#include "cli/transfer/entry_record.h"
+#include "transfer/attribute_fields.h"
+#include "transfer/entry_json.h"
+#include "transfer/entry_record.h"
 
 namespace ridgeway {
 namespace {

@@ -1,13 +1,13 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "admin/garbage/garbage_control.h"
+#include "admin/garbage/queue_start.h"
+#include "admin/garbage/restore_guard.h"
+#include "admin/garbage/sweep.h"
+#include "admin/output.h"
 #include "base/check.h"
 #include "cli/commands/commands.h"
-#include "cli/garbage/garbage_control.h"
-#include "cli/garbage/queue_start.h"
-#include "cli/garbage/restore_guard.h"
-#include "cli/garbage/sweep.h"
-#include "cli/output.h"
 #include "protocol/garbage_messages.h"
 
 namespace ridgeway {

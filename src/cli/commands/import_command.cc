@@ -1,14 +1,16 @@
+#include "admin/output.h"
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
 #include "cli/commands/commands.h"
-#include "cli/output.h"
-#include "cli/transfer/entry_json.h"
-#include "cli/transfer/import_guard.h"
-#include "cli/transfer/import_source.h"
-#include "cli/transfer/import_tracker.h"
-#include "cli/transfer/importer.h"
-#include "cli/transfer/mirror.h"
+#include "transfer/entry_json.h"
+#include "transfer/import_guard.h"
+#include "transfer/import_source.h"
+#include "transfer/import_tracker.h"
+#include "transfer/importer.h"
+#include "transfer/mirror.h"
+#include "transfer/read_only_guard.h"
+#include "transfer/trash_check.h"
 
 namespace ridgeway {
 namespace {
@@ -76,7 +78,7 @@ Status CheckMirrorInput(const InputIndex& input, const ImportSource& source,
 // For --update, --mirror and the garbage guard, which must know the whole input before a write.
 Result<ImportSummary> ImportIndexedInput(Session& session, const ClientConfig& config,
                                          ImportSource& source, const ImportArguments& arguments,
-                                         bool needs_guard, uint64_t& removed_count) {
+                                         GuardKind guard, uint64_t& removed_count) {
   std::optional<std::string> mirror_path;
   if (arguments.mirror_path) {
     RIDGEWAY_ASSIGN_OR_RETURN(path, NormalizePath(*arguments.mirror_path));
@@ -88,7 +90,7 @@ Result<ImportSummary> ImportIndexedInput(Session& session, const ClientConfig& c
   options.update |= mirror_path.has_value();
   options.removes_absent_attributes = mirror_path.has_value();
   options.input = &input;
-  if (!mirror_path && !(needs_guard && input.has_locations()))
+  if (!mirror_path && (guard == GuardKind::kNone || !input.has_locations()))
     return ImportEntries(config, source, options);
 
   RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config));
@@ -97,6 +99,9 @@ Result<ImportSummary> ImportIndexedInput(Session& session, const ClientConfig& c
     RIDGEWAY_RETURN_IF_ERROR(CheckMirrorInput(input, *first_pass, arguments));
     conflicts = PlanMirror(*client, *mirror_path, input, arguments.max_removal_count);
     RIDGEWAY_RETURN_IF_ERROR(conflicts.status());
+  } else {
+    RIDGEWAY_RETURN_IF_ERROR(
+        CheckTrashHasNoLocation(session, input, guard == GuardKind::kReadOnly));
   }
   std::optional<ImportSummary> summary;
   const auto write_entries = [&](const ImportOptions& guarded_options) -> Status {
@@ -106,12 +111,22 @@ Result<ImportSummary> ImportIndexedInput(Session& session, const ClientConfig& c
     if (summary->status.ok() && source.consumed_bytes() != first_pass->consumed_bytes()) {
       summary->status = MakeArgumentError("the input has changed during the import");
     }
-    if (!mirror_path) return summary->status;
+    if (!mirror_path) {
+      Status ending = CheckNoImportedFileHasTrashedLocation(session, input, source,
+                                                            guard == GuardKind::kReadOnly);
+      if (summary->status.ok()) return ending;
+      if (!ending.ok()) PrintMessage(ending.ToString());
+      return summary->status;
+    }
     RIDGEWAY_RETURN_IF_ERROR(AddContext("--mirror has removed nothing", summary->status));
     return RemoveObsoleteEntries(*client, *mirror_path, input, removed_count);
   };
-  Status status = RunUnderGarbageGuard(session, input, {mirror_path, arguments.accepts_freed_data},
-                                       options, write_entries);
+  Status status =
+      guard == GuardKind::kReadOnly
+          ? RunUnderReadOnlyGuard(session, input, source, arguments.accepts_freed_data, options,
+                                  write_entries)
+          : RunUnderGarbageGuard(session, input, {mirror_path, arguments.accepts_freed_data},
+                                 options, write_entries);
   if (!summary) return status;
   summary->status = std::move(status);
   return *std::move(summary);
@@ -131,18 +146,19 @@ Status RunImport(Session& session, const ImportArguments& arguments) {
   }
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
-  RIDGEWAY_ASSIGN_OR_RETURN(needs_guard, arguments.mirror_path ? true : NeedsGarbageGuard(session));
-  const bool needs_index = needs_guard || parse_options.is_update;
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      guard, arguments.mirror_path ? GuardKind::kSuspension : ChooseGarbageGuard(session));
+  const bool needs_index = guard != GuardKind::kNone || parse_options.is_update;
   if (needs_index) {
     RIDGEWAY_ASSIGN_OR_RETURN(copy,
                               ImportSource::MakeRereadable(std::move(source), arguments.file_path));
     source = std::move(copy);
   }
   uint64_t removed_count = 0;
-  RIDGEWAY_ASSIGN_OR_RETURN(summary, needs_index
-                                         ? ImportIndexedInput(session, config, *source, arguments,
-                                                              needs_guard, removed_count)
-                                         : ImportEntries(config, *source, arguments.options));
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      summary, needs_index
+                   ? ImportIndexedInput(session, config, *source, arguments, guard, removed_count)
+                   : ImportEntries(config, *source, arguments.options));
   if (summary.status.ok()) RIDGEWAY_RETURN_IF_ERROR(CheckInputIsNotEmpty(*source, arguments));
   const uint64_t entry_count = summary.created_file_count + summary.updated_file_count +
                                summary.existing_file_count + summary.directory_count;

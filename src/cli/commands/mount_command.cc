@@ -7,11 +7,11 @@
 #include <csignal>
 #include <filesystem>
 
+#include "admin/errors.h"
 #include "base/check.h"
 #include "base/descriptor.h"
 #include "base/path.h"
 #include "cli/commands/commands.h"
-#include "cli/errors.h"
 #include "mount/fuse/session.h"
 
 namespace ridgeway {

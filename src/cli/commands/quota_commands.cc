@@ -1,13 +1,13 @@
 #include <algorithm>
 #include <set>
 
+#include "admin/garbage/garbage_control.h"
+#include "admin/json_string.h"
+#include "admin/output.h"
 #include "base/check.h"
 #include "base/injected_bug.h"
 #include "base/trash_path.h"
 #include "cli/commands/commands.h"
-#include "cli/garbage/garbage_control.h"
-#include "cli/json_string.h"
-#include "cli/output.h"
 #include "protocol/quota_messages.h"
 
 namespace ridgeway {

@@ -1,14 +1,14 @@
 #include <fmt/ranges.h>
 
+#include "admin/garbage/recovery_guard.h"
+#include "admin/output.h"
+#include "admin/parsing.h"
+#include "admin/remote_cluster.h"
 #include "base/check.h"
 #include "base/errors.h"
 #include "cli/commands/check_command.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/recovery_report.h"
-#include "cli/garbage/recovery_guard.h"
-#include "cli/output.h"
-#include "cli/parsing.h"
-#include "cli/remote_cluster.h"
 #include "controller/reported_quorum.h"
 #include "raft/incarnation.h"
 #include "recovery/reconciliation.h"

@@ -2,9 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include "admin/json_string.h"
+#include "admin/output.h"
 #include "base/check.h"
-#include "cli/json_string.h"
-#include "cli/output.h"
 #include "recovery/reformation.h"
 #include "runtime/cluster_time.h"
 
@@ -111,7 +111,7 @@ std::vector<std::string> ListWarnings(const RecoveryResult& result) {
   }
   if (result.report.may_lack_garbage_settings) {
     warnings.emplace_back(
-        "every shard was recovered, so a change of the garbage settings may be lost; check "
+        "every shard in use was recovered, so a change of the garbage settings may be lost; check "
         "'ridgeway garbage status'");
   }
   return warnings;

@@ -4,8 +4,8 @@
 #include <set>
 #include <vector>
 
+#include "admin/garbage/recovery_guard.h"
 #include "cli/commands/check_command.h"
-#include "cli/garbage/recovery_guard.h"
 #include "recovery/reconciliation.h"
 
 namespace ridgeway {

@@ -5,16 +5,16 @@
 
 #include <algorithm>
 
+#include "admin/json_string.h"
+#include "admin/output.h"
+#include "admin/progress_bar.h"
 #include "base/check.h"
 #include "base/path.h"
 #include "cli/commands/commands.h"
-#include "cli/json_string.h"
-#include "cli/output.h"
-#include "cli/progress_bar.h"
-#include "cli/scan/export_writer.h"
-#include "cli/scan/name_pattern.h"
-#include "cli/scan/subtree_scan.h"
-#include "cli/transfer/entry_json.h"
+#include "scan/export_writer.h"
+#include "scan/name_pattern.h"
+#include "scan/subtree_scan.h"
+#include "transfer/entry_json.h"
 
 namespace ridgeway {
 namespace {

@@ -1,8 +1,8 @@
+#include "admin/json_string.h"
+#include "admin/output.h"
 #include "base/check.h"
 #include "base/path.h"
 #include "cli/commands/commands.h"
-#include "cli/json_string.h"
-#include "cli/output.h"
 
 namespace ridgeway {
 namespace {

@@ -5,13 +5,13 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "admin/output.h"
+#include "admin/remote_cluster.h"
+#include "admin/version_status.h"
+#include "admin/wait.h"
 #include "base/check.h"
 #include "base/ids.h"
 #include "cli/commands/commands.h"
-#include "cli/output.h"
-#include "cli/remote_cluster.h"
-#include "cli/version_status.h"
-#include "cli/wait.h"
 #include "protocol/node_health.h"
 #include "protocol/upgrade_messages.h"
 #include "runtime/security/credentials.h"

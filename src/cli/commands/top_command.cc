@@ -4,10 +4,10 @@
 
 #include <thread>
 
+#include "admin/json_string.h"
+#include "admin/output.h"
 #include "base/check.h"
 #include "cli/commands/commands.h"
-#include "cli/json_string.h"
-#include "cli/output.h"
 
 namespace ridgeway {
 namespace {

@@ -1,8 +1,8 @@
+#include "admin/concurrent_calls.h"
+#include "admin/json_string.h"
+#include "admin/output.h"
 #include "base/check.h"
 #include "cli/commands/commands.h"
-#include "cli/concurrent_calls.h"
-#include "cli/json_string.h"
-#include "cli/output.h"
 
 namespace ridgeway {
 namespace {

@@ -1,11 +1,11 @@
 #include <fmt/format.h>
 
+#include "admin/output.h"
+#include "admin/version_status.h"
+#include "admin/wait.h"
 #include "base/check.h"
 #include "base/feature_version.h"
 #include "cli/commands/commands.h"
-#include "cli/output.h"
-#include "cli/version_status.h"
-#include "cli/wait.h"
 #include "protocol/upgrade_messages.h"
 #include "runtime/security/aead.h"
 

@@ -16,7 +16,7 @@ class FrameSender;
 //
 // A client that sends a few requests a second finds none of its own memory in the CPU's caches.
 // The scheduler's memory stays there, and it overlaps the cache misses of different calls. See
-// journal/client-cache-misses.md.
+// journal/design/client-cache-misses.md.
 class CallScheduler {
  public:
   explicit CallScheduler(EventLoop& loop);

@@ -29,7 +29,7 @@ constexpr size_t kRequestOverheadBytes = 64;
 // Up to this many requests cost a node less than their datagram does.
 constexpr size_t kMaxSmallFrameCallCount = 8;
 
-// So a backlog of lookups drains at twice the rate of new ones, which a busy client can afford.
+// So the lookups of an outage drain at twice the rate of new ones, which a busy client can afford.
 constexpr size_t kBacklogCallsPerFrame = 2;
 
 // How long a refused write keeps its issue time, which is its priority in lock conflicts.
@@ -136,15 +136,27 @@ void ReleaseSlot(Call& call, SendQueue& queue) {
   if (std::exchange(call.binding.holds_window_slot, false)) queue.GetWindow(call.binding).Release();
 }
 
+// The order is exact only among the first calls, so that a long backlog makes no insertion slow.
+void InsertByDeadline(Call& call, CallQueue& calls) {
+  constexpr size_t kMaxOrderedCallCount = 64;
+  const auto is_older = [&](const Call& other) {
+    return other.progress.started_at < call.progress.started_at;
+  };
+  if (calls.empty() || is_older(calls.back())) return calls.push_back(call);
+  auto position = calls.begin();
+  for (size_t index = 0; index < kMaxOrderedCallCount && is_older(*position); ++index) ++position;
+  calls.insert(position, call);
+}
+
 // Work that has begun goes first. A write in doubt also makes its shard retain later results. In a
-// general overload nearly all lookups have begun, so one that is newly overdue follows the older.
+// general overload nearly all lookups have begun, so the one that expires first goes first.
 // Dependent reads take turns, since they may wait for different shards.
 void InsertOverdueCall(Call& call, CallQueue& calls) {
-  const bool is_newest = call.GetRequestClass() == RequestClass::kLookup && !calls.empty() &&
-                         call.progress.started_at > calls.back().progress.started_at;
-  const bool has_begun = (call.binding.attempt_count > 0 && !is_newest) || call.IsNextPage();
+  const bool has_begun = call.binding.attempt_count > 0 || call.IsNextPage();
   const bool takes_turns = call.binding.is_dependent && IsRead(call.request.operation);
-  calls.insert(has_begun && !takes_turns ? calls.begin() : calls.end(), call);
+  if (!has_begun || takes_turns) return calls.push_back(call);
+  if (call.GetRequestClass() == RequestClass::kLookup) return InsertByDeadline(call, calls);
+  calls.push_front(call);
 }
 
 // The next overdue renames would wait for the same destination as a dependent one.
@@ -398,7 +410,9 @@ bool FrameSender::Flush::IsFreeRetry(const Call& call) const {
   if (queue.IsOverloaded(now))
     return call_count < kMaxSmallFrameCallCount && (is_lookup || !call.is_deferred);
   const bool was_refused = call.binding.attempt_count > 0 && call.binding.timeout_count == 0;
-  return is_lookup && !was_refused && call_count <= kBacklogCallsPerFrame;
+  return is_lookup && !was_refused &&
+         (queue.is_backlog_held ? call_count <= kBacklogCallsPerFrame
+                                : call_count < kMaxSmallFrameCallCount);
 }
 
 // Retries use datagrams, in case the node has no room for another connection.
@@ -419,9 +433,19 @@ void FrameSender::SendRetries(Flush& flush) {
     MoveDependentRenames(queue);
     Call& call = queue.GetNextRetry();
     Call::Binding& binding = call.binding;
-    const Address node = shared_node && binding.target == Call::Target::kPreferred
-                             ? *shared_node
-                             : policy_.ChooseRetryNode(call, random, flush.now);
+    // Any replica can answer a lookup. One that asked for another node would need a frame of its
+    // own, and until it got tokens for that, it would block all retries behind it.
+    const bool accepts_any_node =
+        flush.request_class == RequestClass::kLookup && binding.needs_token;
+    Address node;
+    if (accepts_any_node && fills_frame && call.is_deferred) {
+      node = flush.frame.node;
+    } else if (shared_node && (binding.target == Call::Target::kPreferred ||
+                               (accepts_any_node && flush.IsFreeRetry(call)))) {
+      node = *shared_node;
+    } else {
+      node = policy_.ChooseRetryNode(call, random, flush.now);
+    }
     const bool fits_frame =
         fills_frame && node == flush.frame.node &&
         scheduler_.frame_buffer().size() + call.path.size() + kRequestOverheadBytes <=

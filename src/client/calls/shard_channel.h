@@ -7,7 +7,7 @@
 #include "client/calls/call.h"
 #include "client/flow/bulk_rate_meter.h"
 #include "client/flow/congestion_window.h"
-#include "client/flow/leader_silence.h"
+#include "client/flow/leader_failure_detector.h"
 #include "client/routing/replica_set.h"
 #include "protocol/required_entry.h"
 
@@ -78,7 +78,7 @@ struct ShardChannel {
   WriteSession& GetSession(const Call& write) { return sessions[write.progress.session_index]; }
 
   bool ForwardsWrites(TimePoint now) const {
-    return leader_silence.NeedsForwarding(replicas.GetLeader(), now);
+    return leader_failure_detector.NeedsForwarding(replicas.GetLeader(), now);
   }
 
   // Starts to load the members that a call of `request_class` uses.
@@ -93,7 +93,7 @@ struct ShardChannel {
   bool is_out_of_space = false;  // A create sends kCheckSpace first.
   RequiredEntry required_entry;
   ReplicaSet replicas;
-  LeaderSilence leader_silence;
+  LeaderFailureDetector leader_failure_detector;
   boost::container::small_vector<WriteSession, 1> sessions;
   // By RequestClass. A page is up to 64 KiB, so its window is small.
   std::array<SendQueue, kRequestClassCount> queues{SendQueue(256, 4096), SendQueue(256, 4096),

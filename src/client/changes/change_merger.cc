@@ -51,6 +51,7 @@ ChangeMerger::ChangeMerger(const pb::ChangeCursor& cursor)
   for (const pb::ChangePosition& position : cursor.positions()) {
     Stream& stream = FindOrAddStream(position.shard());
     stream.sequence = position.sequence();
+    stream.history_hash = position.history_hash();
     stream.last_intent_id = position.last_intent_id();
     stream.decided_intent_ids.assign(position.decided_intent_ids().begin(),
                                      position.decided_intent_ids().end());
@@ -65,6 +66,7 @@ pb::ChangeCursor ChangeMerger::GetCursor() const {
     position.set_shard(shard);
     position.set_epoch(epoch_);
     position.set_sequence(stream.sequence);
+    position.set_history_hash(stream.history_hash);
     position.set_last_intent_id(stream.last_intent_id);
     position.mutable_decided_intent_ids()->Add(stream.decided_intent_ids.begin(),
                                                stream.decided_intent_ids.end());
@@ -101,7 +103,8 @@ Status ChangeMerger::MergeChanges(std::string_view path, size_t limit,
     while (stream.offset < stream.records.size()) {
       if (changes.size() == limit) return {};
       ByteReader reader(std::string_view(stream.records).substr(stream.offset));
-      if (!DecodeFeedRecord(ReadFeedRecord(reader), record)) return MakeMalformedRecordError(shard);
+      const std::string_view encoded = ReadFeedRecord(reader);
+      if (!DecodeFeedRecord(encoded, record)) return MakeMalformedRecordError(shard);
       if (!TryPassRecord(shard, stream, record)) break;
       if (record.kind == FeedRecord::Kind::kCommit && !record.change.empty() &&
           !AppendIfSelected(record.change, path, changes)) {
@@ -109,6 +112,7 @@ Status ChangeMerger::MergeChanges(std::string_view path, size_t limit,
       }
       stream.offset = stream.records.size() - reader.remaining().size();
       ++stream.sequence;
+      stream.history_hash = ExtendHistoryHash(stream.history_hash, encoded);
     }
     if (stream.offset == stream.records.size()) {
       std::string().swap(stream.records);

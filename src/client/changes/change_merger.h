@@ -29,6 +29,7 @@ class ChangeMerger {
 
   // Of the shard's first record that is not merged yet.
   uint64_t GetSequence(ShardId shard) const { return streams_.at(shard).sequence; }
+  uint64_t GetHistoryHash(ShardId shard) const { return streams_.at(shard).history_hash; }
 
   // Returns the shards that have come to need their next records since the last call. The first
   // call returns all shards of the cursor. A commit may add another one.
@@ -44,6 +45,7 @@ class ChangeMerger {
  private:
   struct Stream {
     uint64_t sequence = 0;
+    uint64_t history_hash = 0;
     uint64_t last_intent_id = 0;
     std::vector<uint64_t> decided_intent_ids;
     std::string records;

@@ -110,6 +110,7 @@ void ChangeReader::SendRequest(ShardId shard) {
   request.set_shard(shard);
   request.set_epoch(merger_.epoch());
   request.set_sequence(merger_.GetSequence(shard));
+  request.set_history_hash(merger_.GetHistoryHash(shard));
   request.set_wait_ms(call_->is_finishing ? 0 : kRequestWaitTime / 1ms);
   request.set_needs_confirmation(call_->is_finishing && !source.confirmed_end);
   request.set_only_locates(source.replicas.empty());

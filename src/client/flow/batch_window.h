@@ -17,7 +17,8 @@ namespace ridgeway {
 class BatchWindow {
  public:
   // More pending lookups than this overflow the processor's cache and cost half as much again. More
-  // writes only wait in the shard's queue. See journal/client-speed.md and journal/bulk-load.md.
+  // writes only wait in the shard's queue. See journal/design/client-speed.md and
+  // journal/design/bulk-load.md.
   static constexpr size_t kMaxSize = 2048;
 
   // `batch_count` is the number of concurrent batches with the same `is_write`, including this one.

@@ -8,7 +8,7 @@ namespace ridgeway {
 
 // A leaky bucket that tells whether the bulk calls to one shard pay for a TCP connection. They cost
 // the node many times a handshake by then, and a node can serve only a few hundred clients at that
-// rate, so it never runs out of connections. See journal/worker-processes.md.
+// rate, so it never runs out of connections. See journal/design/worker-processes.md.
 class BulkRateMeter {
  public:
   void AddCall(TimePoint now) {

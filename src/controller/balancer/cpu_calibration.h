@@ -5,7 +5,7 @@
 #include "base/time.h"
 
 // Converts the load that replicas report, which has a fixed cost for each request, to the measured
-// utilization of each node's event loop. See journal/planner.md.
+// utilization of each node's event loop. See journal/design/planner.md.
 namespace ridgeway {
 
 struct CpuSample {

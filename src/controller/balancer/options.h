@@ -21,7 +21,7 @@ struct BalancerOptions {
   // A shard splits a directory whose writes take this much of the measured capacity of one core.
   double hot_write_cpu = 0.25;
   // Replaces that measured capacity, in single writes a second, unless it is 0. It lets a fault
-  // test cause splits with a low rate; see journal/planner.md.
+  // test cause splits with a low rate; see journal/design/planner.md.
   uint32_t write_capacity = 0;
   // A directory with a fragment for each node, or with this count, needs no further spreading.
   size_t max_fragment_count = 32;

@@ -18,10 +18,12 @@ constexpr size_t kMaxReplyBytes = 128 << 10;
 
 Status MakeExpiryError(const pb::ReadChangesRequest& request, const ChangeBuffer& changes) {
   return Status(ErrorCode::kCursorExpired,
-                changes.epoch() > request.epoch()
-                    ? "the change feed was disabled after the cursor was taken"
+                changes.epoch() != request.epoch()
+                    ? "the change feed was disabled after the cursor was taken, or the cluster "
+                      "continues from an older copy"
                     : fmt::format("shard {} no longer has the changes after the cursor: later ones "
-                                  "have overwritten them, or it was restarted or recovered",
+                                  "have overwritten them, or it was restarted, recovered or "
+                                  "restored from an older copy",
                                   request.shard()));
 }
 
@@ -98,8 +100,9 @@ std::optional<Result<pb::ControlReply>> ChangeFeedService::TryAnswer(const Read&
   if (replica == nullptr) return LocateShard(request.shard());
   const ChangeBuffer& changes = replica->state().changes;
   const bool is_confirmed = read.confirmed_replica == replica;
-  const bool is_valid =
-      changes.epoch() == request.epoch() && changes.HasRecordsFrom(request.sequence());
+  const bool is_valid = changes.epoch() == request.epoch() &&
+                        changes.HasRecordsFrom(request.sequence()) &&
+                        changes.ComputeHistoryHash(request.sequence()) == request.history_hash();
   if (is_confirmed && !is_valid) return MakeExpiryError(request, changes);
   const bool has_records = is_valid && request.sequence() < changes.next_sequence();
   if (is_confirmed ? has_records || loop_.Now() >= read.wait_end

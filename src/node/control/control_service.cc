@@ -75,6 +75,7 @@ std::optional<pb::ControlRequest> AuthorizeRequest(const Principal& principal,
     if (request.ByteSizeLong() > 0) request.set_credential(principal.name);
     return request;
   }
+  if (request.has_garbage()) return AuthorizeGarbageRequest(principal, request.garbage());
   if (!MayReadQuota(principal, request)) return AuthorizeScanRequest(principal, request);
   pb::ControlRequest quota_read;
   quota_read.mutable_quota()->set_path(request.quota().path());
@@ -141,12 +142,14 @@ void ControlService::HandleFrame(const ClientOrigin& origin, std::string_view fr
 void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request& frame_request,
                                        const pb::ControlRequest& request) {
   const std::pair key(origin.connection_id, frame_request.request_id);
+  absl::erase_if(active_requests_,
+                 [](const auto& active) { return active.second.lifetime.expired(); });
   if (active_requests_.contains(key)) return;  // A retransmission.
   if (dependencies_.copy.map().version() == 0) {
     return Respond(origin, key.second,
                    Status(ErrorCode::kUnavailable, "this node has no cluster map yet"));
   }
-  // Readers of quotas and scans must not lock out the administrators.
+  // Readers of quotas, scans and garbage queues must not lock out the administrators.
   const size_t max_count =
       kMaxActiveRequestCount / (origin.principal->role == Role::kAdmin ? 1 : 2);
   // The requests for one shard, which may be down, take at most half of what the others leave.
@@ -157,7 +160,7 @@ void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request
           : std::max(request.relay().shard(), request.read_changes().shard());
   const size_t shard_request_count =
       shard == 0 ? 0 : std::ranges::count_if(active_requests_, [shard](const auto& active) {
-        return active.second == shard;
+        return active.second.shard == shard;
       });
   if (active_requests_.size() + shard_request_count >= max_count ||
       (IsCostlyQuery(request) && queries_.IsFull())) {
@@ -165,13 +168,14 @@ void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request
                    Status(ErrorCode::kUnavailable, fmt::format("{} admin requests are in progress",
                                                                active_requests_.size())));
   }
-  active_requests_[key] = shard;
+  const auto lifetime = std::make_shared<bool>();
+  active_requests_[key] = {shard, lifetime};
   // A reader repeats its request, unless it has exited.
   const bool reads_quota = request.has_quota() && GetChangeKind(request) == ChangeKind::kNone;
   const Duration timeout =
       std::min(GetTimeout(frame_request), reads_quota ? kDefaultTimeout : Duration::max());
-  Task run = [this, origin, key, request, timeout] {
-    auto done = [this, origin, key, request](const Result<pb::ControlReply>& result) {
+  Task run = [this, origin, key, request, timeout, lifetime] {
+    auto done = [this, origin, key, request, lifetime](const Result<pb::ControlReply>& result) {
       if (const auto event = MakeAdminEvent(request, result, dependencies_.copy))
         dependencies_.events.RecordEvent(*event);
       active_requests_.erase(key);

@@ -72,8 +72,13 @@ class ControlService {
   const Dependencies dependencies_;
   PacedQueue queries_;
   ChangeFeedService change_feed_;
-  // By connection and request id: the one shard that it waits for, or 0.
-  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, ShardId> active_requests_;
+  struct ActiveRequest {
+    ShardId shard = 0;  // The one that it waits for, or 0.
+    // Expires if the request's callback is destroyed without a call, as with a removed replica.
+    std::weak_ptr<const void> lifetime;
+  };
+  // By connection and request id.
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, ActiveRequest> active_requests_;
   uint64_t route_query_count_ = 0;
   CallbackGuard guard_;
 };

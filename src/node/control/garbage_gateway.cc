@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "controller/call_reply.h"
 #include "protocol/garbage_messages.h"
+#include "protocol/location_digest.h"
 #include "shard/coordination/history_check.h"
 
 namespace ridgeway {
@@ -23,12 +24,20 @@ constexpr uint32_t kMaxBatchLocationCount = 100'000;
 constexpr uint32_t kMinWindowSize = 2;
 constexpr uint32_t kMaxWindowSize = 128;
 
+void RestrictReply(pb::GarbageReply& reply) {
+  for (const Location& location : ToLocations(reply.locations()))
+    reply.add_location_digests(ComputeLocationDigest(location));
+  reply.clear_locations();
+  reply.mutable_header()->clear_suspensions();
+  reply.mutable_header()->clear_suspension_starts();
+}
+
 void CallShard(const GarbageGateway& gateway, const pb::GarbageRequest& request,
                absl::AnyInvocable<void(pb::GarbageReply)> done) {
   pb::ShardRequest call;
   *call.mutable_garbage() = request;
   *call.mutable_history() = DescribeCall(gateway.cluster, request.shard());
-  auto on_reply = [shard = request.shard(),
+  auto on_reply = [shard = request.shard(), is_restricted = request.is_restricted(),
                    done = std::move(done)](const Result<std::string_view>& bytes) mutable {
     Result<pb::GarbageReply> result = ParseCallReply<pb::GarbageReply>(bytes);
     pb::GarbageReply reply;
@@ -39,6 +48,7 @@ void CallShard(const GarbageGateway& gateway, const pb::GarbageRequest& request,
       reply.set_message(result.status().message());
     }
     reply.set_shard(shard);
+    if (is_restricted) RestrictReply(reply);
     done(std::move(reply));
   };
   const bool returns_page = request.read_limit() > 0 || request.has_list_from() ||
@@ -168,6 +178,21 @@ class BatchReader : public std::enable_shared_from_this<BatchReader> {
 };
 
 }  // namespace
+
+std::optional<pb::ControlRequest> AuthorizeGarbageRequest(const Principal& principal,
+                                                          const pb::GarbageRequest& request) {
+  const bool is_status = request.kind_case() == pb::GarbageRequest::KIND_NOT_SET;
+  const bool is_listing =
+      request.has_list_from() || request.has_list_candidates_from() || request.has_list_freed();
+  if (!request.is_restricted() || !(is_status || (is_listing && request.shard() != 0)) ||
+      std::ranges::count(principal.grants, Access::kWrite, &Grant::access) == 0) {
+    return std::nullopt;
+  }
+  pb::ControlRequest authorized;
+  *authorized.mutable_garbage() = request;
+  authorized.mutable_garbage()->clear_stamp();
+  return authorized;
+}
 
 void GarbageGateway::ForwardRequest(const pb::GarbageRequest& request, Callback done) const {
   if (request.ByteSizeLong() > kMaxRequestBytes) {

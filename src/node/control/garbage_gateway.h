@@ -2,11 +2,19 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <optional>
+
 #include "protocol/control.pb.h"
 #include "raft/group_caller.h"
 #include "routing/cluster_view.h"
+#include "runtime/principal.h"
 
 namespace ridgeway {
+
+// For a sender without the admin role. With a write grant it may read the status of the queues and
+// the digests of their locations, with which an import checks its input.
+std::optional<pb::ControlRequest> AuthorizeGarbageRequest(const Principal& principal,
+                                                          const pb::GarbageRequest& request);
 
 // Passes a client's garbage requests to the leaders of the shards, and combines their replies.
 struct GarbageGateway {

@@ -23,8 +23,10 @@ std::optional<pb::ControlRequest> AuthorizeScanRequest(const Principal& principa
   if (request.has_begin_scan() && MayReadSubtree(principal, request.begin_scan().subtree_path())) {
     *authorized.mutable_begin_scan() = request.begin_scan();
     authorized.set_credential(principal.name);
-  } else if ((cut.has_describe() || cut.has_walk() || cut.has_keep_alive() || cut.has_release()) &&
-             MayReadSubtree(principal, cut.subtree_path())) {
+  } else if ((cut.has_describe() || cut.has_walk() || cut.has_shared_files() ||
+              cut.has_keep_alive() || cut.has_release()) &&
+             MayReadSubtree(principal, cut.subtree_path()) &&
+             (!cut.has_shared_files() || principal.Permits(cut.subtree_path(), Access::kWrite))) {
     *authorized.mutable_cut() = cut;
     authorized.mutable_cut()->set_scan_owner(principal.name);
   } else {

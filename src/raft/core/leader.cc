@@ -106,6 +106,12 @@ void Leader::AdvanceCommitIndex() {
   });
   // A majority does not protect an entry of an earlier term from being overwritten.
   if (index < term_start_.index && !IsBugInjected("commit_old_term")) return;
+  // Clients learn a committed membership together with its index, and a follower refuses their
+  // reads until it knows of that commit. So it does not wait for the next append or heartbeat.
+  const LogIndex membership_index = state_.log.GetLatestMembership().position.index;
+  if (state_.commit_index < membership_index && membership_index <= index) {
+    for (Progress& follower : replicator_.GetFollowers()) follower.is_reply_needed = true;
+  }
   state_.AdvanceCommitIndex(index);
   NotifyRemovedMember();
 }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/check.h"
+
 namespace ridgeway::raft {
 namespace {
 
@@ -148,6 +150,9 @@ void RollbackDetector::Save() {
     AppendVarint(record.absent_boot_nonce, bytes);
   }
   save_sequence_ = log_.SetNodeMetadata(bytes);
+  // Otherwise the new metadata would count as durable before its sync.
+  RIDGEWAY_CHECK(save_sequence_ > durable_sequence_);
+  RIDGEWAY_CHECK(boot_sequence_ <= history_sequence_ && history_sequence_ <= save_sequence_);
   if (has_unsaved_boots_) known_boots_sequence_ = save_sequence_;
   has_unsaved_boots_ = has_unsaved_positions_ = false;
   save_time_ = loop_.Now();
@@ -163,6 +168,7 @@ void RollbackDetector::SaveIfDue(bool is_stopping) {
 
 void RollbackDetector::HandleDurable(GroupId group, LogSequence sequence) {
   if (group == kNodeService) {
+    RIDGEWAY_CHECK(sequence >= durable_sequence_);
     durable_sequence_ = sequence;
   } else {
     data_position_ = log_.GetSyncedPosition();
@@ -253,6 +259,8 @@ bool RollbackDetector::SupersedeBoots(std::string_view evidence) {
     AddToHistory({witnessed.nonce, std::numeric_limits<uint64_t>::max()});
   }
   if (!has_changed) return false;
+  // Only a new epoch makes it safe to accept the evidence of the superseded boots.
+  RIDGEWAY_CHECK(has_detected_rollback_);
   Save();
   history_sequence_ = save_sequence_;
   return true;

@@ -9,7 +9,8 @@ namespace ridgeway::raft {
 // Collects the groups that have reads to confirm or proposals to replicate, and lets them send
 // together, so that their messages to a peer share a packet. Reads are sent at most once in a
 // period, and appends once in two. The period grows with the loop's batching interval and with the
-// round trip, so a quiet node on a fast network sends at once. See journal/write-batching.md.
+// round trip, so a quiet node on a fast network sends at once. See
+// journal/design/write-batching.md.
 class SendPacer {
  public:
   // Must empty its argument before it causes any call of AddReads or AddAppends.

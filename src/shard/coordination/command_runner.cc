@@ -19,21 +19,15 @@ bool MustDie(const Conflict& conflict) {
          IsOlder(lock->holder, lock->own);
 }
 
-// A client waits for several steps of a transaction in a row, so none waits for a batch. A
-// transaction on a subtree is rare, and each of its steps takes as long as the slowest of many
-// shards. A handover holds the writes to a whole partition.
+// A client waits for several steps of a transaction in a row, so none waits for a batch. A handover
+// holds the writes to a whole partition. Renames of files are too frequent for a log commit each.
 raft::ProposalPriority GetPriority(const pb::ShardCommand& command) {
   using enum raft::ProposalPriority;
   switch (command.kind_case()) {
     case pb::ShardCommand::kPrepare:
-      return command.prepare().has_subtree() || command.prepare().has_staged() ||
-                     command.prepare().destination().hints_size() > 0
-                 ? kUrgent
-                 : kPrompt;
+      return command.prepare().transaction().number() < kMinOptimisticNumber ? kUrgent : kPrompt;
     case pb::ShardCommand::kDecide:
-      return command.decide().participants_size() > 2 || command.decide().partition_version() != 0
-                 ? kUrgent
-                 : kPrompt;
+      return kUrgent;
     case pb::ShardCommand::kResolveBatch:
     case pb::ShardCommand::kFinish:
     case pb::ShardCommand::kReleaseResults:

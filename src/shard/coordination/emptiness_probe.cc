@@ -3,16 +3,13 @@
 #include <set>
 
 #include "shard/coordination/preparation.h"
+#include "shard/coordination/subtree_probe.h"
 #include "shard/state/conflict.h"
 
 namespace ridgeway {
 
 void EmptinessProbe::StartProbe(const EntrySlot& directory, Callback done) {
-  std::set<ShardId> shards;
-  for (const Fragment& fragment :
-       directory.parent.partition->GetBoundary(directory.path).hints.fragments()) {
-    shards.insert(fragment.shard);
-  }
+  const std::set<ShardId> shards = ListHintedShards(directory);
   if (shards.empty()) return done(/*has_entries=*/false);
   const auto probe = std::make_shared<Probe>(Probe{.path = std::string(directory.path),
                                                    .unasked_shards = {shards.begin(), shards.end()},

@@ -9,9 +9,7 @@
 namespace ridgeway {
 namespace {
 
-pb::ShardReply MakeProbeReply(ErrorCode error) {
-  return error == ErrorCode::kOk ? pb::ShardReply() : CommandResult::FromError(error).reply;
-}
+pb::ShardReply MakeErrorReply(ErrorCode error) { return CommandResult::FromError(error).reply; }
 
 }  // namespace
 
@@ -41,14 +39,14 @@ void RenameProbe::StartProbe(const Request& request, const EntrySlot& source, Ca
                                                         const pb::ShardReply& reply) mutable {
     if (reply.outcome() != pb::ShardReply::FAILED) {
       probes_.erase(probe);
-      if (!reply.timed_out()) return done(ErrorCode::kOk);
+      if (!reply.timed_out()) return done(ErrorCode::kOk, reply.quota().inherited_restrictions());
       participants_.RecordTimeout(shard);
-      return done(std::nullopt);
+      return done(std::nullopt, {});
     }
     // A follower may have shown a change of the source that this replica has not applied yet.
     read_barrier_.Wait(guard_.Wrap([this, probe, error = static_cast<ErrorCode>(reply.error()),
                                     done = std::move(done)](bool is_confirmed) mutable {
-      done(FinishProbe(probe) && is_confirmed ? std::optional(error) : std::nullopt);
+      done(FinishProbe(probe) && is_confirmed ? std::optional(error) : std::nullopt, {});
     }));
   };
   caller_.CallOwner(std::string(request.destination), std::move(call),
@@ -104,12 +102,15 @@ void RenameProbe::AnswerProbe(const pb::ShardRequest& request, TimePoint deadlin
   if (error == ErrorCode::kOk) {
     error = CheckRenameQuota(query.source_path(), source, slot, /*is_before_version_5=*/false);
   }
-  if (error != ErrorCode::kOk || !slot.is_delegated() || query.source_path() == path) {
-    return respond(MakeProbeReply(error));
-  }
-  emptiness_probe_.StartProbe(slot, [respond = std::move(respond)](bool has_entries) mutable {
-    respond(MakeProbeReply(has_entries ? ErrorCode::kNotEmpty : ErrorCode::kOk));
-  });
+  if (error != ErrorCode::kOk) return respond(MakeErrorReply(error));
+  pb::ShardReply reply;
+  *reply.mutable_quota()->mutable_inherited_restrictions() =
+      ListInheritedRestrictions(context_.state, *slot.parent.partition, query.source_path());
+  if (!slot.is_delegated() || query.source_path() == path) return respond(reply);
+  emptiness_probe_.StartProbe(slot,
+                              [reply, respond = std::move(respond)](bool has_entries) mutable {
+                                respond(has_entries ? MakeErrorReply(ErrorCode::kNotEmpty) : reply);
+                              });
 }
 
 }  // namespace ridgeway

@@ -7,6 +7,7 @@
 #include "shard/coordination/emptiness_probe.h"
 #include "shard/coordination/participant_monitor.h"
 #include "shard/read_barrier.h"
+#include "shard/state/quota_ceiling.h"
 
 namespace ridgeway {
 
@@ -15,8 +16,9 @@ namespace ridgeway {
 class RenameProbe {
  public:
   // Gets the error of the rename, or kOk if it may succeed. Gets nothing if the source has changed
-  // or the destination has not answered.
-  using Callback = absl::AnyInvocable<void(std::optional<ErrorCode>)>;
+  // or the destination has not answered. With kOk, it also gets the restrictions that a directory
+  // would inherit.
+  using Callback = absl::AnyInvocable<void(std::optional<ErrorCode>, const RestrictionList&)>;
 
   RenameProbe(const ShardContext& context, ReadBarrier& read_barrier, ConflictQueue& conflicts,
               ParticipantMonitor& participants)

@@ -4,13 +4,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/path.h"
 #include "protocol/message_parts.h"
 #include "protocol/scan_selector.h"
 #include "shard/cut/audit.h"
+#include "shard/cut/cut_scanner.h"
 #include "shard/cut/scan_cuts.h"
+#include "shard/cut/shared_file_scan.h"
 #include "shard/recovery/inventory.h"
 
 namespace ridgeway {
@@ -153,7 +156,12 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
   if (request.has_walk()) {
     Result<CutScanner> scanner = CutScanner::Create(cut.name_space, request);
     if (!scanner.ok()) return respond(scanner.status());
-    return scans_.Submit(*std::move(scanner), cut.image, std::move(respond));
+    return scans_.Submit(std::bind_front(&CutScanner::ScanPage, *std::move(scanner)), cut.image,
+                         std::move(respond));
+  }
+  if (request.has_shared_files()) {
+    return scans_.Submit(std::bind_front(ScanSharedFiles, request.shared_files()), cut.image,
+                         std::move(respond));
   }
   if (request.has_audit_offset() || request.has_inventory()) {
     return ReadReport(cut, request, std::move(respond));

@@ -25,13 +25,13 @@ Duration ComputePause(Duration page_duration, double loop_utilization) {
 
 }  // namespace
 
-void ScanQueue::Submit(CutScanner scanner, std::shared_ptr<const ShardImage> image,
+void ScanQueue::Submit(PageScanner scan_page, std::shared_ptr<const ShardImage> image,
                        CutCallback respond) {
   if (jobs_.size() == kMaxJobCount) {
     return respond(Status(ErrorCode::kUnavailable, "this replica has too many pages to scan"));
   }
   jobs_.push_back(
-      std::make_shared<Job>(Job{std::move(scanner), std::move(image), std::move(respond)}));
+      std::make_shared<Job>(Job{std::move(scan_page), std::move(image), std::move(respond)}));
   if (jobs_.size() == 1 && !pause_timer_.IsRunning()) StartNextJob();
 }
 
@@ -39,7 +39,7 @@ void ScanQueue::StartNextJob() {
   if (jobs_.empty()) return;
   loop_.RunInBackground(
       BackgroundExecutor::kScan,
-      [job = jobs_.front()] { job->reply = job->scanner.ScanPage(job->image->tree); },
+      [job = jobs_.front()] { job->reply = job->scan_page(job->image->tree); },
       guard_.Wrap([this, start_time = loop_.Now()] { FinishJob(start_time); }));
 }
 

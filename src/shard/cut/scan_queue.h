@@ -1,10 +1,11 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <deque>
 #include <memory>
 
 #include "runtime/event_loop.h"
-#include "shard/cut/cut_scanner.h"
 #include "shard/replica.h"
 #include "shard/state/shard_image.h"
 
@@ -15,14 +16,17 @@ namespace ridgeway {
 // load.
 class ScanQueue {
  public:
+  // Reads one page of the image's tree, in a few milliseconds, on another thread.
+  using PageScanner = absl::AnyInvocable<Result<pb::CutReply>(const EntryTree&)>;
+
   explicit ScanQueue(EventLoop& loop) : loop_(loop), pause_timer_(loop) {}
 
   // Fails with unavailable if the queue is full.
-  void Submit(CutScanner scanner, std::shared_ptr<const ShardImage> image, CutCallback respond);
+  void Submit(PageScanner scan_page, std::shared_ptr<const ShardImage> image, CutCallback respond);
 
  private:
   struct Job {
-    CutScanner scanner;
+    PageScanner scan_page;
     std::shared_ptr<const ShardImage> image;
     CutCallback respond;
     Result<pb::CutReply> reply = pb::CutReply();

@@ -169,6 +169,11 @@ std::set<ShardId> HotDirectorySplitter::FindOwners(std::string_view path) const 
 void HotDirectorySplitter::SplitDirectory(const std::string& path, FragmentPlan plan,
                                           double writes_per_second) {
   if (plan.fragments.empty() || !CanStartHandover(path)) return;
+  // The other fragments relieve this shard at once, so the split does not wait for the quota.
+  std::erase_if(plan.fragments, [&](const Fragment& fragment) {
+    return fragment.range.first == 0 && has_pending_restriction_(path);
+  });
+  if (plan.fragments.empty()) return;
   const uint64_t route_count = CountNewRoutes(context_.state.name_space.partitions(), path, plan);
   if (!TryReserveRouteMemory(context_.node, route_count * path.size())) {
     ReportOverload(path, "a node has no memory for more routes with this prefix");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -14,10 +15,16 @@ namespace ridgeway {
 // uses only the balancer's last hints, so it works while the controller is down.
 class HotDirectorySplitter {
  public:
+  // Returns true while the fragment that stores the quota of `path` must stay on this shard.
+  using QuotaPredicate = std::function<bool(std::string_view path)>;
+
   // `hints` outlives this object, and is empty while the balancer is off.
   HotDirectorySplitter(const FragmentHandover::Dependencies& dependencies,
-                       const pb::BalancerHints& hints)
-      : dependencies_(dependencies), context_(dependencies.context), hints_(hints) {}
+                       const pb::BalancerHints& hints, QuotaPredicate has_pending_restriction)
+      : dependencies_(dependencies),
+        context_(dependencies.context),
+        hints_(hints),
+        has_pending_restriction_(std::move(has_pending_restriction)) {}
 
   // `frame` starts with a write, and may be malformed.
   void ObserveFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
@@ -55,6 +62,7 @@ class HotDirectorySplitter {
   const FragmentHandover::Dependencies dependencies_;
   const ShardContext& context_;
   const pb::BalancerHints& hints_;
+  const QuotaPredicate has_pending_restriction_;
   uint64_t frames_until_sample_ = 1;
   uint64_t incoming_rename_count_ = 0;
   Request request_;

@@ -27,8 +27,9 @@ namespace ridgeway {
 class Migration final : public Preparation {
  public:
   // Covers the drain of the partition's transactions and one commit on the destination, also when
-  // the source is overloaded, which is when it has to shed the partition. See journal/scaling.md.
-  // Only a hold whose steps are too slow for it, and still make progress, lasts longer.
+  // the source is overloaded, which is when it has to shed the partition. See
+  // journal/design/scaling.md. Only a hold whose steps are too slow for it, and still make
+  // progress, lasts longer.
   static constexpr Duration kMaxHoldTime = 250ms;
 
   Migration(const ShardContext& context, const pb::Transaction& record, CommandRunner& commands,

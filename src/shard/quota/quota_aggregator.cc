@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/coverage.h"
 #include "base/injected_bug.h"
 #include "namespace/quota.h"
@@ -116,6 +117,7 @@ QuotaAggregator::ShardUsageList QuotaAggregator::SaveUsages() const {
 }
 
 void QuotaAggregator::RestoreUsages(const ShardUsageList& usages) {
+  RIDGEWAY_CHECK(pending_poll_count_ == 0);  // The assignment below would drop a pending poll.
   for (const pb::ShardUsage& usage : usages) {
     members_[usage.shard()] = {.reply = usage.reply(),
                                .base_checksum = usage.has_base_checksum()
@@ -149,12 +151,15 @@ std::vector<ShardId> QuotaAggregator::StartRound(ShardId shard_count, TimePoint 
     shards.push_back(shard);
   }
   pending_poll_count_ += shards.size();
+  // Each member has exactly one pending poll, so no reply is counted twice.
+  RIDGEWAY_CHECK(pending_poll_count_ == members_.size());
   return shards;
 }
 
 void QuotaAggregator::FinishPoll(ShardId shard, const pb::QuotaPollReply* reply) {
   Member& member = members_.at(shard);
   const uint64_t round = std::exchange(member.pending_round, 0);
+  RIDGEWAY_CHECK(round != 0 && round <= round_ && pending_poll_count_ > 0);
   --pending_poll_count_;
   if (reply == nullptr) {
     member.has_failed_poll = true;
@@ -257,6 +262,8 @@ bool QuotaAggregator::SumReplies(TimePoint now) {
     missing_checksum_ -= member.reply.tiling_checksum();
   }
   VerifySum(is_complete && !has_transfers_ && missing_checksum_ == 0);
+  // An exact sum covers each partition of the subtree once.
+  RIDGEWAY_CHECK(!is_exact_ || missing_checksum_ == 0);
   const bool has_new_gap = missing_checksum_ != 0 && missing_checksum_ != previous_checksum;
   if (has_new_gap) search_interval_ = kMinSearchInterval;
   if (previous_checksum == 0) incomplete_since_ = now;

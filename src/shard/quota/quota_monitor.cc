@@ -118,10 +118,13 @@ void QuotaMonitor::ReadQuota(const Partition& partition, ShardReplyCallback resp
   HoldsWholeSubtree(partition) ? RequestRound(quota) : RequestEarlyRound(quota->directory_id);
 }
 
+bool QuotaMonitor::HasPendingRestriction(const Partition& partition) {
+  return NeedsPolls(partition) && !TrackQuota(partition)->aggregator.IsRestrictionCurrent();
+}
+
 void QuotaMonitor::WaitForRestriction(const Partition& partition, Task done) {
-  if (!NeedsPolls(partition)) return done();
+  if (!HasPendingRestriction(partition)) return done();
   const QuotaPointer& quota = TrackQuota(partition);
-  if (quota->aggregator.IsRestrictionCurrent()) return done();
   RIDGEWAY_COVER("quota.migration_waits_for_restriction");
   quota->readers.push_back(
       {.path = partition.prefix,

@@ -24,8 +24,11 @@ class QuotaMonitor {
   // has limits.
   void ReadQuota(const Partition& partition, ShardReplyCallback respond);
 
-  // Runs `done` when no change of the restriction is pending, or after a timeout. A migration of
-  // `partition`, which has limits, would discard the rounds that confirm the change.
+  // Returns true if a change of the restriction may be pending. A migration of `partition`, which
+  // has limits, would discard the rounds that confirm the change.
+  bool HasPendingRestriction(const Partition& partition);
+
+  // Runs `done` when HasPendingRestriction is false, or after a timeout.
   void WaitForRestriction(const Partition& partition, Task done);
 
   // `partition` has limits.

@@ -93,6 +93,12 @@ void QuotaService::AdmitMigration(const pb::MigrateRequest& request, Task done) 
   monitor_.WaitForRestriction(*partition, std::move(done));
 }
 
+bool QuotaService::HasPendingRestriction(std::string_view path) {
+  const Partition* partition = context_.state.name_space.partitions().FindByKey({path, 0});
+  return partition != nullptr && partition->prefix == path && partition->HasQuotaLimits() &&
+         !IsTrashPath(path) && monitor_.HasPendingRestriction(*partition);
+}
+
 pb::ShardReply QuotaService::ListQuotas(const std::string& previous_path) const {
   pb::ShardReply reply;
   for (const Partition* partition :

@@ -29,6 +29,10 @@ class QuotaService {
   // Runs `done` when `request` may begin. See QuotaMonitor::WaitForRestriction.
   void AdmitMigration(const pb::MigrateRequest& request, Task done);
 
+  // Returns true if this shard stores a quota of `path` that should not migrate yet. See
+  // QuotaMonitor::HasPendingRestriction.
+  bool HasPendingRestriction(std::string_view path);
+
   UsageReporter& reporter() { return reporter_; }
   DirectoryAdmission& admission() { return admission_; }
 

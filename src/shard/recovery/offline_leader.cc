@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "shard/state/command_entry.h"
 
 namespace ridgeway {
@@ -47,6 +48,7 @@ bool OfflineLeader::HasMemoryForVersions() {
 }
 
 void OfflineLeader::ProposeNextCommand(ActiveRequest& active) {
+  RIDGEWAY_CHECK(!active.is_proposed);  // A repair is logged at most once for each request.
   const uint32_t cluster_version = context_.node.cluster.GetFeatureVersion();
   pb::ShardCommand command;
   if (context_.state.feature_version < cluster_version) {

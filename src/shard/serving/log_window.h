@@ -11,7 +11,7 @@ namespace ridgeway {
 //
 // The limit is twice the commit rate times the base latency, which is the recent latency of
 // writes that had no queue before them in the log. The minimum latency would starve a log whose
-// round trips vary. See journal/write-admission.md.
+// round trips vary. See journal/design/write-admission.md.
 class LogWindow {
  public:
   static constexpr uint64_t kMinBytes = 64 << 10;  // Two full append messages.

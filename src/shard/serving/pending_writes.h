@@ -4,12 +4,14 @@
 
 #include <boost/intrusive/list.hpp>
 #include <deque>
+#include <memory>
 #include <string>
 #include <tuple>
 #include <vector>
 
 #include "protocol/frame.h"
 #include "runtime/client_port.h"
+#include "shard/coordination/probe_results.h"
 
 namespace ridgeway {
 
@@ -23,18 +25,27 @@ struct PendingWrite
   bool IsOverdue() const { return !is_linked(); }
   void MarkOverdue() { unlink(); }
 
+  bool HasPassedRenameProbe() const {
+    return probe_results != nullptr && probe_results->inherited_restrictions.has_value();
+  }
+
+  ProbeResults& GetOrCreateProbeResults() {
+    if (probe_results == nullptr) probe_results = std::make_unique<ProbeResults>();
+    return *probe_results;
+  }
+
   Key key;
   ClientOrigin origin;  // Of the last attempt.
   uint64_t first_request_id = 0;
   uint64_t last_request_id = 0;
   TimePoint arrival;    // Of the first attempt.
   std::string encoded;  // The request. Empty unless the write has had to wait outside the log.
+  std::unique_ptr<ProbeResults> probe_results;  // Null for most writes.
   Operation operation{};
   bool is_latency_sample = false;
   bool is_bulk = false;
   bool has_met_lock = false;
-  bool has_passed_probe = false;  // See RenameProbe.
-  bool has_tree_event = false;    // Such a write always has `encoded`.
+  bool has_tree_event = false;  // Such a write always has `encoded`.
   bool is_in_use = false;
 };
 
@@ -66,6 +77,7 @@ class PendingWrites {
     write.is_in_use = false;
     write.unlink();
     if (!write.encoded.empty()) std::string().swap(write.encoded);
+    write.probe_results.reset();
     free_records_.push_back(&write);
   }
 

@@ -52,6 +52,9 @@ class WriteService {
   // Returns null unless a client's write waits for the transaction `number`.
   const Principal* FindPrincipal(uint64_t number) const;
 
+  // Returns empty results unless a client's write waits for the transaction `number`.
+  ProbeResults TakeProbeResults(uint64_t number);
+
   // Tells the clients of all unanswered writes to find the new leader.
   void RejectAll();
 
@@ -102,6 +105,9 @@ class WriteService {
   void StartWrite(PendingWrite& write, std::string_view encoded);
   void StartRename(PendingWrite& write, std::string_view encoded);
   void ProposeRequest(PendingWrite& write, std::string_view encoded);
+  void ProbeEmptiness(PendingWrite& write, std::string_view encoded, const EntrySlot& source);
+  void ProposeDelegatedSource(PendingWrite& write, std::string_view encoded,
+                              const EntrySlot& source);
   void ProbeRename(PendingWrite& write, std::string_view encoded, const EntrySlot& source);
 
   void RestoreRequest(const PendingWrite& write);

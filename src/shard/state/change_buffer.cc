@@ -20,18 +20,21 @@ pb::ChangeFeedState ChangeBuffer::SaveState() const {
   pb::ChangeFeedState state;
   state.set_epoch(epoch_);
   state.set_next_sequence(next_sequence_);
+  state.set_history_hash(history_hash_);
   return state;
 }
 
 void ChangeBuffer::RestoreState(const pb::ChangeFeedState& state) {
   epoch_ = state.epoch();
   next_sequence_ = state.next_sequence();
+  history_hash_ = state.history_hash();
   DropRecords();
 }
 
-void ChangeBuffer::RaiseEpoch(uint64_t epoch) {
+void ChangeBuffer::RaiseEpoch(uint64_t epoch, uint64_t seed) {
   if (epoch <= epoch_) return;
   epoch_ = epoch;
+  history_hash_ ^= seed;
   DropRecords();
 }
 
@@ -62,7 +65,18 @@ std::string& ChangeBuffer::PrepareChunk() {
   }
   records.clear();
   records.reserve(kChunkBytes);
-  return chunks_.emplace_back(Chunk{next_sequence_, std::move(records)}).records;
+  return chunks_.emplace_back(Chunk{next_sequence_, history_hash_, std::move(records)}).records;
+}
+
+void ChangeBuffer::FinishRecord(size_t start_offset, std::string& output) {
+  FinishFeedRecord(start_offset, output);
+  ByteReader reader(std::string_view(output).substr(start_offset));
+  history_hash_ = ExtendHistoryHash(history_hash_, ReadFeedRecord(reader));
+  ++next_sequence_;
+}
+
+std::deque<ChangeBuffer::Chunk>::const_iterator ChangeBuffer::FindChunk(uint64_t sequence) const {
+  return std::ranges::upper_bound(chunks_, sequence, {}, &Chunk::first_sequence) - 1;
 }
 
 bool ChangeBuffer::HasRecordsFrom(uint64_t sequence) const {
@@ -70,12 +84,23 @@ bool ChangeBuffer::HasRecordsFrom(uint64_t sequence) const {
          sequence >= (chunks_.empty() ? next_sequence_ : chunks_.front().first_sequence);
 }
 
+uint64_t ChangeBuffer::ComputeHistoryHash(uint64_t sequence) const {
+  RIDGEWAY_CHECK(HasRecordsFrom(sequence));
+  if (sequence == next_sequence_) return history_hash_;
+  const auto chunk = FindChunk(sequence);
+  uint64_t hash = chunk->history_hash;
+  ByteReader reader(chunk->records);
+  for (uint64_t hashed = chunk->first_sequence; hashed < sequence; ++hashed)
+    hash = ExtendHistoryHash(hash, ReadFeedRecord(reader));
+  return hash;
+}
+
 pb::ReadChangesReply ChangeBuffer::ReadRecords(uint64_t sequence, size_t max_bytes) const {
   RIDGEWAY_CHECK(HasRecordsFrom(sequence));
   pb::ReadChangesReply reply;
   reply.set_end_sequence(next_sequence_);
   if (sequence == next_sequence_) return reply;
-  auto chunk = std::ranges::upper_bound(chunks_, sequence, {}, &Chunk::first_sequence) - 1;
+  auto chunk = FindChunk(sequence);
   ByteReader reader(chunk->records);
   for (uint64_t skipped = chunk->first_sequence; skipped < sequence; ++skipped)
     ReadFeedRecord(reader);

@@ -9,13 +9,15 @@
 
 namespace ridgeway {
 
-// The latest records of a shard's change feed. The epoch and the next sequence are replicated, so a
-// record has the same sequence on every replica. Which records a replica still holds is not.
+// The latest records of a shard's change feed. The epoch, the next sequence and the history hash
+// are replicated, so a record has the same position on every replica. Which records a replica still
+// holds is not.
 class ChangeBuffer {
  public:
   uint64_t epoch() const { return epoch_; }
   bool is_enabled() const { return IsEnabledEpoch(epoch_); }
   uint64_t next_sequence() const { return next_sequence_; }
+  uint64_t history_hash() const { return history_hash_; }  // At next_sequence.
   bool is_initial() const { return epoch_ == 0 && next_sequence_ == 0; }
 
   // The buffer exceeds it by at most one record.
@@ -25,7 +27,8 @@ class ChangeBuffer {
 
   // Each of these three drops all records, unless `epoch` is not higher than the present one.
   void RestoreState(const pb::ChangeFeedState& state);
-  void RaiseEpoch(uint64_t epoch);
+  // `seed` enters the history hash, since no record has the writes from while the feed was off.
+  void RaiseEpoch(uint64_t epoch, uint64_t seed = 0);
   // Continues at a sequence that no cursor has, even one from a part of the log that was lost.
   void ExpireCursors(uint64_t incarnation);
 
@@ -35,8 +38,7 @@ class ChangeBuffer {
     std::string& output = PrepareChunk();
     const size_t start_offset = StartFeedRecord(record, output);
     append_change(output);
-    FinishFeedRecord(start_offset, output);
-    ++next_sequence_;
+    FinishRecord(start_offset, output);
   }
   void AppendRecord(const FeedRecord& record) {
     AppendRecord(record, [](std::string&) {});
@@ -45,20 +47,27 @@ class ChangeBuffer {
   // True if it holds each record from `sequence` on, of which there may be none.
   bool HasRecordsFrom(uint64_t sequence) const;
 
+  // Requires HasRecordsFrom. Returns the ExtendHistoryHash of the records before `sequence`.
+  uint64_t ComputeHistoryHash(uint64_t sequence) const;
+
   // Requires HasRecordsFrom. Returns one record at least, if there is any.
   pb::ReadChangesReply ReadRecords(uint64_t sequence, size_t max_bytes) const;
 
  private:
   struct Chunk {
     uint64_t first_sequence = 0;
+    uint64_t history_hash = 0;  // At `first_sequence`.
     std::string records;
   };
 
   std::string& PrepareChunk();
+  void FinishRecord(size_t start_offset, std::string& output);
   void DropRecords();
+  std::deque<Chunk>::const_iterator FindChunk(uint64_t sequence) const;
 
   uint64_t epoch_ = 0;
   uint64_t next_sequence_ = 0;
+  uint64_t history_hash_ = 0;
   uint64_t capacity_bytes_ = kMaxChangeBufferBytes;
   uint64_t full_chunk_bytes_ = 0;  // The memory of all chunks but the last.
   std::deque<Chunk> chunks_;

@@ -10,7 +10,8 @@ namespace ridgeway {
 // For each partition that has migrated away, a logged promise never to execute the writes to it
 // that were issued up to shortly afterwards. Whether a fence covers a write depends only on the two
 // of them, so no later state can execute a covered write, even if the partition comes back. Hence
-// any replica may redirect such a write finally, with no log entry. See journal/retry-table.md.
+// any replica may redirect such a write finally, with no log entry. See
+// journal/design/retry-table.md.
 class FenceTable {
  public:
   // Joins `fence` with adjacent ones of the same prefix and end time.

@@ -34,7 +34,7 @@ RetryTable::Client& RetryTable::AddClient(const ClientId& id) {
 RetryTable::Client* RetryTable::Observe(const WriteId& id, uint64_t max_bytes) {
   Client* client = FindClient(id.client);
   if (client == nullptr) {
-    // The last eighth lets the known clients go on.
+    // An eighth of `max_bytes` is reserved for the records of clients that are already known.
     if (bytes_ >= max_bytes / 8 * 7) return nullptr;
     client = &AddClient(id.client);
     std::optional<int64_t>& min_issued_at_us = min_issued_at_us_[id.client.low % kBucketCount];

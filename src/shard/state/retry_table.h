@@ -17,7 +17,7 @@ namespace ridgeway {
 // buckets until either side modifies them; copies are made and destroyed on one thread.
 //
 // A record is never evicted. Each batch of writes carries a `max_bytes` for the table, and a write
-// for whose result there is no space is not executed. See journal/resource-limits.md.
+// for whose result there is no space is not executed. See journal/design/resource-limits.md.
 class RetryTable {
  public:
   static constexpr size_t kBucketCount = 64;

@@ -46,7 +46,8 @@ void Coordinator::StartWrite(uint64_t number, const Request& request, DecisionCa
   transactions_[number] = {source_intent.transaction(),
                            std::make_unique<NamespacePreparation>(
                                context_, source_intent, request, writes_.FindPrincipal(number),
-                               delegator_, writes_.participants(), MakeDecideCallback())};
+                               writes_.TakeProbeResults(number), delegator_, writes_.participants(),
+                               MakeDecideCallback())};
   transactions_.at(number).on_decided = std::move(on_decided);
 }
 

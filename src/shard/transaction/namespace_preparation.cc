@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/coverage.h"
 #include "namespace/directory_change.h"
 #include "namespace/moved_entries.h"
@@ -13,10 +15,6 @@
 
 namespace ridgeway {
 namespace {
-
-// With more hinted shards than this, or while any shard is suspected, each must answer a probe
-// before any is locked. A paused participant then cannot keep the others' writes waiting.
-constexpr size_t kMaxUnprobedShardCount = 2;
 
 // A chunk of a stream has 256 entries or 4,096 locations.
 constexpr uint64_t kTypicalChunkBytes = 24 << 10;
@@ -62,15 +60,22 @@ uint64_t GetPrefixGrowth(const pb::SubtreeIntent& intent) {
   return intent.new_prefix().size() - std::min(intent.new_prefix().size(), old_bytes);
 }
 
+bool AreRestrictionsEqual(const RestrictionList& left, const RestrictionList& right) {
+  const auto serialize = &pb::QuotaRestriction::SerializeAsString;
+  return std::ranges::equal(left, right, {}, serialize, serialize);
+}
+
 }  // namespace
 
 NamespacePreparation::NamespacePreparation(const ShardContext& context,
                                            const pb::Intent& source_intent, const Request& request,
-                                           const Principal* principal, SourceDelegator& delegator,
-                                           ParticipantMonitor& monitor, DecideCallback decide)
+                                           const Principal* principal, ProbeResults probe_results,
+                                           SourceDelegator& delegator, ParticipantMonitor& monitor,
+                                           DecideCallback decide)
     : Preparation(context, source_intent.transaction(), std::move(decide)),
       delegator_(delegator),
       monitor_(monitor),
+      probe_results_(std::move(probe_results)),
       source_intent_id_(source_intent.id()),
       source_subtree_(MakeSourceSubtreeIntent(request, source_intent.source())) {
   GetIntentIds(context.state.shard()).push_back(source_intent_id_);
@@ -190,11 +195,35 @@ void NamespacePreparation::PrepareDestination() {
   pb::ShardRequest prepare = MakePrepareRequest();
   *prepare.mutable_command()->mutable_prepare()->mutable_destination() = destination_;
   prepare.set_entry_bytes(destination_.stream().chunk_count() * kTypicalChunkBytes);
+  ++open_step_count_;
+  pending_destination_shard_ =
+      caller_.FindFirstHop(GetEntryRouteKey(context_.node.hash_seed, destination_.path())).shard();
   caller_.CallOwner(destination_.path(), std::move(prepare), monitor_.GetStepTimeout(),
                     std::bind_front(&NamespacePreparation::OnDestinationReply, this));
+  // A destination that has not been checked is the participant most likely to vote no, so the
+  // subtree is locked only after its reply.
+  if (destination_.hints().empty()) return;
+  if (const auto restrictions = PredictInheritedRestrictions()) StartSourceSubtree(*restrictions);
+}
+
+// Returns nothing unless the entry that began the rename, or a probe, has checked the destination.
+std::optional<RestrictionList> NamespacePreparation::PredictInheritedRestrictions() const {
+  EntrySlot slot;
+  context_.state.name_space.FindEntry(destination_.path(), slot);
+  if (!slot.parent.found()) return probe_results_.inherited_restrictions;
+  return ListInheritedRestrictions(context_.state, *slot.parent.partition,
+                                   destination_.source_path());
+}
+
+void NamespacePreparation::StartSourceSubtree(const RestrictionList& inherited_restrictions) {
+  is_source_subtree_started_ = true;
+  *source_subtree_.mutable_inherited_restrictions() = inherited_restrictions;
+  StartSubtree(source_subtree_, destination_.hints());
 }
 
 void NamespacePreparation::OnDestinationReply(ShardId shard, const pb::ShardReply& reply) {
+  pending_destination_shard_ = 0;
+  --open_step_count_;
   std::vector<uint64_t>& intent_ids = GetIntentIds(shard);
   if (reply.timed_out()) monitor_.RecordTimeout(shard);
   const auto error = static_cast<ErrorCode>(reply.error());
@@ -211,14 +240,19 @@ void NamespacePreparation::OnDestinationReply(ShardId shard, const pb::ShardRepl
   if (!AcceptVote(reply)) return;
   intent_ids.push_back(reply.id());
   replaced_entry_ = reply.replaced_entry();
-  // Subtrees are locked after the destination, which is the participant most likely to vote no.
+  const RestrictionList& restrictions = reply.quota().inherited_restrictions();
+  if (is_source_subtree_started_ &&
+      !AreRestrictionsEqual(restrictions, source_subtree_.inherited_restrictions())) {
+    RIDGEWAY_COVER("quota.inherited_restrictions_mispredicted");
+    return Refuse();
+  }
   ++open_step_count_;
   if (!reply.boundary_hints().empty()) {
     StartSubtree(MakeSubtreeIntent(pb::SubtreeIntent::DESTROY_IF_EMPTY, destination_.path()),
                  reply.boundary_hints());
   }
-  *source_subtree_.mutable_inherited_restrictions() = reply.quota().inherited_restrictions();
-  if (!destination_.hints().empty()) StartSubtree(source_subtree_, destination_.hints());
+  if (!destination_.hints().empty() && !is_source_subtree_started_)
+    StartSourceSubtree(restrictions);
   if (destination_.has_stream()) {
     ++open_step_count_;
     stream_->Send(shard, reply, monitor_.GetStepTimeout(),
@@ -272,9 +306,16 @@ void NamespacePreparation::CallNewShards(Subtree& subtree) {
   }
   for (const ShardId shard : subtree.discovery.TakeNewShards()) {
     if (subtree.round == Round::kPrepare) GetIntentIds(shard);
-    caller_.Call(
-        shard, request, monitor_.GetStepTimeout(),
-        [this, &subtree, shard](const auto& reply) { OnSubtreeReply(subtree, shard, reply); });
+    auto on_reply = [this, &subtree, shard](const auto& reply) {
+      OnSubtreeReply(subtree, shard, reply);
+    };
+    SubtreeProbe* const probe = probe_results_.subtree_probe.get();
+    if (subtree.round == Round::kProbe && probe != nullptr &&
+        probe->HasCall(shard, subtree.intent.prefix())) {
+      probe->TakeReply(shard, on_reply);
+    } else {
+      caller_.Call(shard, request, monitor_.GetStepTimeout(), on_reply);
+    }
   }
 }
 
@@ -333,7 +374,7 @@ bool NamespacePreparation::AcceptVote(const pb::ShardReply& reply) {
   if (reply.outcome() == pb::ShardReply::FAILED) {
     pb::Decide decide;
     decide.set_error(reply.error());
-    Abort(std::move(decide), {});
+    AbortParticipants(std::move(decide), {});
   } else if (reply.outcome() != pb::ShardReply::OK) {
     Refuse();
   }
@@ -349,7 +390,13 @@ void NamespacePreparation::Refuse() {
     cause += fmt::format(" (shards that commit nothing: {})",
                          fmt::join(monitor_.suspected_shards(), ", "));
   }
-  Abort(std::move(decide), Status(ErrorCode::kUnavailable, cause));
+  AbortParticipants(std::move(decide), Status(ErrorCode::kUnavailable, cause));
+}
+
+// A destination that is not told keeps its lock until its own status query.
+void NamespacePreparation::AbortParticipants(pb::Decide decide, Status failure) {
+  if (pending_destination_shard_ != 0) GetIntentIds(pending_destination_shard_);
+  Abort(std::move(decide), std::move(failure));
 }
 
 void NamespacePreparation::AbortSubtreePin() {

@@ -5,6 +5,7 @@
 
 #include "shard/coordination/participant_monitor.h"
 #include "shard/coordination/preparation.h"
+#include "shard/coordination/probe_results.h"
 #include "shard/transaction/directory_stream.h"
 #include "shard/transaction/source_delegator.h"
 #include "shard/transaction/subtree_discovery.h"
@@ -21,8 +22,8 @@ class NamespacePreparation final : public Preparation {
   // `principal` is that of the client, or null for the shard's own write.
   NamespacePreparation(const ShardContext& context, const pb::Intent& source_intent,
                        const Request& request, const Principal* principal,
-                       SourceDelegator& delegator, ParticipantMonitor& monitor,
-                       DecideCallback decide);
+                       ProbeResults probe_results, SourceDelegator& delegator,
+                       ParticipantMonitor& monitor, DecideCallback decide);
 
   // A cut: locks the root on each shard, or the subtree of a scan on the shards that hold it.
   NamespacePreparation(const ShardContext& context, const pb::TransactionId& id,
@@ -51,6 +52,8 @@ class NamespacePreparation final : public Preparation {
                       ErrorCode error_at_limit = ErrorCode::kOk);
   void PrepareParticipants(const EntrySlot& source);
   void PrepareDestination();
+  std::optional<RestrictionList> PredictInheritedRestrictions() const;
+  void StartSourceSubtree(const RestrictionList& inherited_restrictions);
   void OnDestinationReply(ShardId shard, const pb::ShardReply& reply);
 
   void StartSubtree(pb::SubtreeIntent intent, const RouteList& root_hints);
@@ -62,15 +65,19 @@ class NamespacePreparation final : public Preparation {
   // Returns true if `reply` is a vote to commit, and aborts otherwise.
   bool AcceptVote(const pb::ShardReply& reply);
   void Refuse();
+  void AbortParticipants(pb::Decide decide, Status failure);
   void AbortSubtreePin();
   void FinishStep();
 
   SourceDelegator& delegator_;
   ParticipantMonitor& monitor_;
+  ProbeResults probe_results_;
   uint64_t source_intent_id_ = 0;
   EntryId source_id_ = 0;
   pb::SubtreeIntent source_subtree_;  // Prepared only if the source is delegated.
+  bool is_source_subtree_started_ = false;
   pb::DestinationIntent destination_;
+  ShardId pending_destination_shard_ = 0;  // The first hop of an unanswered prepare, or 0.
   std::unique_ptr<DirectoryStream> stream_;
   std::list<Subtree> subtrees_;
   size_t open_step_count_ = 0;

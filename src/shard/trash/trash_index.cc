@@ -10,7 +10,7 @@ namespace ridgeway {
 namespace {
 
 // A page stores neighboring entries as differences, so an entry has no size of its own. These fit
-// the measured sizes of pages with random object ids (journal/trash.md).
+// the measured sizes of pages with random object ids (journal/design/trash.md).
 constexpr uint64_t kEntryBytes = 12;
 constexpr uint64_t kDirectoryBytes = 40;
 constexpr uint64_t kNameCompressionRatio = 2;

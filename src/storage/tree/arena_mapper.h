@@ -14,7 +14,7 @@ inline constexpr size_t kArenaBytes = size_t{2} << 20;
 //
 // The fault of a huge page takes 0.1 ms on hardware, but up to 10 ms in a virtual machine whose
 // host supplies memory on demand. Many kernels do not preempt it, so on any thread it stalls the
-// event loop of that core. See journal/huge-page-faults.md.
+// event loop of that core. See journal/bugs/huge-page-faults.md.
 class ArenaMapper {
  public:
   explicit ArenaMapper(Duration max_fault_time = 1ms) : max_fault_time_(max_fault_time) {}

@@ -170,12 +170,15 @@ EntryTree::EraseResult EntryTree::EraseRange(DirectoryKey directory, HashRange r
   return result;
 }
 
-void EntryTree::ScanAll(EntryVisitor visitor) const {
+void EntryTree::ScanAll(EntryVisitor visitor, const EntryKey& first, EntryFilter filter) const {
   StoredEntry entry;
-  for (Cursor cursor = pages_.SeekFirst(); cursor.leaf != nullptr; cursor.AdvanceLeaf()) {
+  Cursor cursor = pages_.Seek(first);
+  if (cursor.leaf == nullptr) return;
+  for (size_t begin = cursor.leaf->FindPosition(first).slot; cursor.leaf != nullptr;
+       cursor.AdvanceLeaf(), begin = 0) {
     cursor.PrefetchNextLeaf();
     const size_t slot_count = cursor.leaf->slot_count;
-    if (cursor.leaf->VisitSlots(0, slot_count, entry, visitor) < slot_count) return;
+    if (cursor.leaf->VisitSlots(begin, slot_count, entry, visitor, filter) < slot_count) return;
   }
 }
 

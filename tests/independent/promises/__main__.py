@@ -4,20 +4,25 @@ Exits with 1 on a violation, and if a check lacks evidence.
 """
 
 import argparse
+import os
 import shutil
 import sys
 import tempfile
 from pathlib import Path
 
 from .checking.catalog import CHECKS
+from .recording.loaded_scenarios import LOADED_SCENARIOS, PREVIOUS_BUILD_VARIABLE
 from .recording.scenario import record_histories
 from .report import print_report
 
 FAILING_STATUSES = {"VIOLATED", "INCONCLUSIVE"}
+DEFAULT_SCENARIOS = ["core", "features"]
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="tests/independent/run", description=__doc__)
+    parser.add_argument("--scenario", choices=LOADED_SCENARIOS,
+                        help="run this scenario under load, in place of the two default ones")
     parser.add_argument("--duration", type=float, default=120, metavar="SECONDS",
                         help="of the faults; each runs at least once (default: %(default)s)")
     parser.add_argument("--seed", type=int, default=0, help="selects the faults' nodes")
@@ -28,6 +33,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.check and not any(arguments.check.glob("*/*.jsonl")):
         parser.error(f"--check: {arguments.check} has no history")
+    if arguments.scenario == "upgrade" and PREVIOUS_BUILD_VARIABLE not in os.environ:
+        parser.error(f"--scenario upgrade needs {PREVIOUS_BUILD_VARIABLE}")
     return arguments
 
 
@@ -42,7 +49,8 @@ def main() -> int:
         return int(has_failure(print_report(arguments.check), arguments.known_issue))
     directory = Path(tempfile.mkdtemp(prefix="ridgeway-promises-"))
     print(f"recording into {directory}", file=sys.stderr)
-    record_histories(directory, arguments.duration, arguments.seed)
+    scenarios = [arguments.scenario] if arguments.scenario else DEFAULT_SCENARIOS
+    record_histories(directory, scenarios, arguments.duration, arguments.seed)
     if has_failure(print_report(directory), arguments.known_issue):
         print(f"the history, the logs and the disks remain in {directory}")
         return 1

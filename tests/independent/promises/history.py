@@ -11,6 +11,7 @@ MILLISECOND_NS = 1_000_000
 SERVER_COUNT = 7
 DEFAULT_TIMEOUT_S = 10.0
 WRITE_KINDS = frozenset({"create", "mkdir", "update", "rename", "delete", "rmdir", "remove_tree"})
+ATTRIBUTE_NAMES = ("mode", "uid", "gid", "user_attributes", "layout", "link_target", "is_shared")
 TIMEOUT_RESULTS = frozenset({"unavailable", "outcome_unknown"})
 
 
@@ -23,6 +24,7 @@ class Entry(NamedTuple):
     mtime_ns: int
     version: int
     locations: list[list[int]]
+    attributes: Optional[dict[str, Any]] = None  # Those that it has, as `export` prints them.
 
     @property
     def creation_token(self) -> int:
@@ -78,8 +80,8 @@ class HistoryWriter:
     """Appends each operation with one system call, so threads and forked children can share it."""
 
     def __init__(self, directory: Path, name: str) -> None:
-        self._descriptor = os.open(directory / f"{name}.v{FORMAT_VERSION}.jsonl",
-                                   os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        self.path = directory / f"{name}.v{FORMAT_VERSION}.jsonl"
+        self._descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
 
     def append(self, operation: Operation) -> None:
         values = {each.name: value for each in fields(operation)
@@ -95,6 +97,13 @@ def parse_operation(line: str) -> Operation:
         operation.entry = Entry(*operation.entry)
     operation.entries = [(path, Entry(*entry)) for path, entry in operation.entries]
     return operation
+
+
+def load_operations(path: Path, kind: str) -> list[Operation]:
+    """Skips a last line that another process is still appending."""
+    with path.open() as lines:
+        return [parse_operation(line) for line in lines
+                if line.startswith(f'{{"kind": "{kind}"') and line.endswith("\n")]
 
 
 def load_history(directory: Path) -> list[Operation]:

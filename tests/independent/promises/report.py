@@ -3,12 +3,13 @@
 import gc
 import multiprocessing
 import os
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Sequence
 
-from .checking.catalog import CHECKS
+from .checking.loaded_catalog import SCENARIO_CHECKS
 from .checking.verdict import Verdict
 from .history import Operation, load_history
 
@@ -18,8 +19,8 @@ MAX_PRINTED_FINDING_COUNT = 3
 _history: list[Operation] = []
 
 
-def run_check(name: str) -> Verdict:
-    return CHECKS[name](_history)
+def run_check(scenario: str, name: str) -> Verdict:
+    return SCENARIO_CHECKS[scenario][name](_history)
 
 
 def print_coverage(history: list[Operation]) -> None:
@@ -32,12 +33,13 @@ def print_coverage(history: list[Operation]) -> None:
     print(f"actions of the controller and the balancer: {dict(actions)}")
 
 
-def check_history(directory: Path) -> list[Verdict]:
+def check_history(directory: Path) -> dict[str, Verdict]:
     gc.disable()  # The history has millions of objects and no cycles.
     _history[:] = load_history(directory)
     print_coverage(_history)
+    names = list(SCENARIO_CHECKS[directory.name])
     with multiprocessing.Pool(min(6, len(os.sched_getaffinity(0)))) as pool:
-        return pool.map(run_check, CHECKS, chunksize=1)
+        return dict(zip(names, pool.map(partial(run_check, directory.name), names, chunksize=1)))
 
 
 def merge_verdicts(verdicts: Sequence[Verdict]) -> Verdict:
@@ -51,13 +53,16 @@ def merge_verdicts(verdicts: Sequence[Verdict]) -> Verdict:
 
 def print_report(directory: Path) -> dict[str, str]:
     """Each subdirectory has one scenario's history. Returns the status of each check."""
-    scenario_directories = sorted({path.parent for path in directory.glob("*/*.jsonl")})
-    verdicts = [merge_verdicts(each) for each in zip(*map(check_history, scenario_directories))]
-    for name, verdict in zip(CHECKS, verdicts):
+    scenario_verdicts = defaultdict(list)
+    for scenario_directory in sorted({path.parent for path in directory.glob("*/*.jsonl")}):
+        for name, verdict in check_history(scenario_directory).items():
+            scenario_verdicts[name].append(verdict)
+    verdicts = {name: merge_verdicts(each) for name, each in scenario_verdicts.items()}
+    for name, verdict in verdicts.items():
         print(f"{verdict.status:12} {name:32} {verdict.evidence_count} {verdict.evidence_unit}")
         findings = verdict.violations + verdict.inconclusive_reasons + verdict.control_stalls
         for finding in findings[:MAX_PRINTED_FINDING_COUNT]:
             print(f"    {finding}")
         if len(findings) > MAX_PRINTED_FINDING_COUNT:
             print(f"    ({len(findings)} findings in total)")
-    return {name: verdict.status for name, verdict in zip(CHECKS, verdicts)}
+    return {name: verdict.status for name, verdict in verdicts.items()}

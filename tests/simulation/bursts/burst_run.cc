@@ -25,7 +25,8 @@ class BurstRun {
       : options_(options),
         simulator_(options.seed),
         cluster_(simulator_, {.node_count = options.node_count}),
-        client_process_(simulator_.AddMachine().Start()),
+        client_machine_(simulator_.AddMachine()),
+        client_process_(client_machine_.Start()),
         printed_cpu_times_(options.node_count) {}
 
   BurstResult Run() {
@@ -43,6 +44,10 @@ class BurstRun {
     simulator_.RunFor(warm_up_time);
     PrintTimelineRow(warm_up_time);
 
+    for (size_t index = 0; index < options_.starved_node_count; ++index) {
+      StarveMachine(cluster_.GetMachine(index), burst_end);
+    }
+    if (options_.starves_clients) StarveMachine(client_machine_, burst_end);
     ScheduleArrival(options_.surge_load * node_count, burst_end, &BurstRun::SendBackgroundRequest);
     ScheduleArrival(options_.hot_read_load, burst_end, &BurstRun::SendHotRead);
     clients_[0]->Mkdir("/data-2/checkpoint", {},
@@ -153,10 +158,12 @@ class BurstRun {
 
   bool IsLost(const Message& message) {
     const Duration elapsed = simulator_.Now() - burst_start_;
-    if (options_.loss == BurstLoss::kNone || elapsed < 0s ||
-        elapsed >= FromSeconds(options_.burst_s)) {
-      return false;
+    if (elapsed < 0s || elapsed >= FromSeconds(options_.burst_s)) return false;
+    if (options_.lost_share > 0 && message.kind == MessageKind::kClientRequest &&
+        simulator_.GetRandom().GenerateBool(options_.lost_share)) {
+      return true;
     }
+    if (options_.loss == BurstLoss::kNone) return false;
     if (options_.loss == BurstLoss::kNode) {
       const Address& node = cluster_.GetMachine(options_.node_count - 1).GetAddress();
       return message.source == node || message.destination == node;
@@ -180,6 +187,19 @@ class BurstRun {
     });
   }
 
+  void StarveMachine(Machine& machine, TimePoint end) {
+    if (simulator_.Now() >= end) return;
+    const auto generate_duration = [this](double mean_ms) {
+      const Duration mean = FromSeconds(mean_ms / 1000);
+      return simulator_.GetRandom().GenerateDuration(mean / 2, mean * 3 / 2);
+    };
+    const Duration pause = generate_duration(options_.mean_pause_ms);
+    machine.Pause();
+    simulator_.Schedule(pause, [&machine] { machine.Resume(); });
+    simulator_.Schedule(pause + generate_duration(options_.mean_run_ms),
+                        [this, &machine, end] { StarveMachine(machine, end); });
+  }
+
   void PollForReadPlan() {
     if (cluster_.FindMember(0)->GetMetrics().hot_reads.hot_shard_count > 0) {
       result_.first_plan_delay = simulator_.Now() - burst_start_;
@@ -192,15 +212,21 @@ class BurstRun {
     return cluster_.GetMachine(index).GetProcess()->GetLoop();
   }
 
-  // Calls `send` at Poisson arrivals until `end`.
+  // Calls `send` at Poisson arrivals until `end`. Those during a pause of the clients follow it.
   void ScheduleArrival(double load, TimePoint end, void (BurstRun::*send)()) {
-    if (load <= 0 || simulator_.Now() >= end) return;
+    ScheduleArrivalAfter(simulator_.Now(), load, end, send);
+  }
+
+  void ScheduleArrivalAfter(TimePoint previous_time, double load, TimePoint end,
+                            void (BurstRun::*send)()) {
+    if (load <= 0 || previous_time >= end) return;
     const double uniform = static_cast<double>(GenerateBelow(1 << 30) + 1) / (1 << 30);
-    client_process_.GetLoop().StartTimer(
-        FromSeconds(-std::log(uniform) / (load * options_.node_capacity)), [=, this] {
-          (this->*send)();
-          ScheduleArrival(load, end, send);
-        });
+    const TimePoint time =
+        previous_time + FromSeconds(-std::log(uniform) / (load * options_.node_capacity));
+    client_process_.GetLoop().StartTimer(std::max(time - simulator_.Now(), 0ns), [=, this] {
+      (this->*send)();
+      ScheduleArrivalAfter(time, load, end, send);
+    });
   }
 
   uint64_t GenerateBelow(uint64_t limit) { return simulator_.GetRandom().GenerateBelow(limit); }
@@ -288,6 +314,7 @@ class BurstRun {
   const BurstOptions options_;
   Simulator simulator_;
   SimulatedCluster cluster_;
+  Machine& client_machine_;
   Process& client_process_;
   std::vector<AsyncClient*> clients_;
   TimePoint burst_start_;

@@ -37,6 +37,12 @@ struct BurstOptions {
   double hot_read_move_s = 0;     // If set, they move to another shard at this interval.
   double surge_load = 0;          // More background traffic, for each node.
   BurstLoss loss = BurstLoss::kNone;
+  double lost_share = 0;  // Of the client requests during the burst, in addition to `loss`.
+  // During the burst, these processes alternate between a pause and a run, as under CPU steal time.
+  size_t starved_node_count = 0;
+  bool starves_clients = false;
+  double mean_pause_ms = 300;
+  double mean_run_ms = 300;
   double burst_s = 2;
   double recovery_s = 2;     // Background traffic goes on for this long after the burst.
   bool starts_idle = false;  // Background traffic starts together with the burst.

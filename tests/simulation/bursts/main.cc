@@ -43,16 +43,27 @@ int Main(int argument_count, char** arguments) {
                                                    {"clients", BurstLoss::kClients}};
   app.add_option("--loss", options.loss, "Whose messages are dropped during the burst")
       ->transform(CLI::CheckedTransformer(losses));
+  app.add_option("--lost-share", options.lost_share, "Client requests that the burst drops")
+      ->check(CLI::Range(0.0, 1.0));
   app.add_option("--background", options.background_load, "Mixed load on each node");
   app.add_option("--checkpoint", options.checkpoint_load, "Writes into one new directory");
   app.add_option("--hot-read", options.hot_read_load, "Lookups in one directory");
   app.add_option("--hot-read-move-seconds", options.hot_read_move_s, "Moves them to another shard");
   app.add_option("--surge", options.surge_load, "More mixed load on each node");
+  app.add_option("--starved-nodes", options.starved_node_count, "Paused repeatedly in the burst");
+  app.add_flag("--starve-clients", options.starves_clients, "Pause the clients repeatedly too");
+  app.add_option("--pause-ms", options.mean_pause_ms, "The mean pause of a starved process")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--run-ms", options.mean_run_ms, "The mean time between its pauses")
+      ->check(CLI::PositiveNumber);
   app.add_option("--burst-seconds", options.burst_s);
   app.add_option("--recovery-seconds", options.recovery_s);
   app.add_flag("--start-idle", options.starts_idle, "Start the background load with the burst");
   app.add_flag("--coverage", prints_coverage, "Print how often each rare branch was reached");
   CLI11_PARSE(app, argument_count, arguments);
+  if (options.starved_node_count > options.node_count) {
+    return app.exit(CLI::ValidationError("--starved-nodes", "exceeds --nodes"));
+  }
 
   const BurstResult result = RunBurst(options);
   fmt::print("p50 / p99 / slowest, by the start of the request:\n");

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "shard/state/shard_state.h"
 #include "simulation/cluster/cluster_fixture.h"
 #include "storage/node_file_names.h"
@@ -320,6 +322,22 @@ TEST_P(ScrubTest, GracefulStopAbandonsAnImpossibleRepair) {
   EXPECT_TRUE(cluster_->GetMachine(0).IsRunning());
   simulator_.RunFor(7s);
   EXPECT_FALSE(cluster_->GetMachine(0).IsRunning());
+}
+
+// An expected failure, for docs/known-issues.md.
+TEST_P(ScrubTest, KnownIssueGracefulStopOfAllNodesWithoutSpaceForTheRepairLosesNothing) {
+  StartFilledCluster();
+  for (size_t index = 0; index < 3; ++index) {
+    GetDisk(index).GetConditions().capacity_bytes = GetDisk(index).GetUsedBytes() / 100;
+    FlipBits(index, "snapshot-1");
+    cluster_->StopNode(index);
+  }
+  simulator_.RunFor(30s);
+  for (size_t index = 0; index < 3; ++index) {
+    GetDisk(index).GetConditions() = {};
+    if (!cluster_->GetMachine(index).IsRunning()) cluster_->StartNode(index);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Lookup("/a"), ErrorCode::kOk), "Lookup");
 }
 
 TEST_P(ScrubTest, RepairOnAFullDiskUsesTheReserve) {

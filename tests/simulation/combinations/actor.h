@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "cli/environment.h"
+#include "admin/environment.h"
 #include "client/context_impl.h"
 #include "simulation/combinations/fiber.h"
 #include "simulation/environment/simulator.h"

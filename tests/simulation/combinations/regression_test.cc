@@ -1,12 +1,13 @@
 // Bugs that random combinations have found, as scripts under the same checkers.
 
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "cli/garbage/sweep.h"
+#include "admin/garbage/sweep.h"
 #include "simulation/combinations/combination_run.h"
 #include "simulation/combinations/world.h"
 
@@ -267,6 +268,86 @@ TEST(CombinationRegressionTest, RenamedDirectoryMergesIntoASealedTree) {
   };
   EXPECT_EQ(
       RunCombination(1, {.required_features = {"dataset_versions"}, .script = script}).failure, "");
+}
+
+Address GetLeaderAddress(World& world, ShardId shard) {
+  const NodeId leader = world.observer().shards().at(shard).node;
+  size_t index = 0;
+  while (world.cluster().FindMember(index)->id() != leader) ++index;
+  return world.cluster().GetMachine(index).GetAddress();
+}
+
+// The quota spans partitions from the rename's commit on, before its own shard learns of that.
+TEST(CombinationRegressionTest, QuotaIsNotExactWhileAPartitionEntersIt) {
+  const auto script = [](World& world, Actor& actor) {
+    const auto& shards = world.observer().shards();
+    RunSuccessfully(world, actor, "admin balancer off");
+    for (const char* path : {"/quota", "/source", "/source/first", "/source/second"})
+      RunSuccessfully(world, actor, fmt::format("mkdir {}", path));
+    RunSuccessfully(world, actor, "quota set /source --entries 100");  // Makes it a partition.
+    actor.Sleep(10s);
+    const Address coordinator = GetLeaderAddress(world, kFirstShard);
+    ShardId owner = kFirstShard;
+    while (GetLeaderAddress(world, owner) == coordinator) ++owner;
+    RunSuccessfully(world, actor, fmt::format("admin migrate /quota --to {}", owner));
+    RunSuccessfully(world, actor, "quota set /quota --entries 2");
+    actor.Sleep(1s);
+    const Address participant = GetLeaderAddress(world, owner);
+    world.simulator().GetNetwork().SetFilter([&](const Message& message) {
+      return shards.at(owner).intents.empty() || message.source != coordinator ||
+             message.destination != participant;
+    });
+    world.clients().Rename("/source", "/quota/moved", /*replaces=*/false);
+    const auto is_committed = [&] {
+      return std::ranges::any_of(shards.at(owner).intents, [&](const auto& item) {
+        return world.observer().IsCommitted(owner, item.second);
+      });
+    };
+    const auto has_timed_out = world.CreateTimeout(5s);
+    while (!is_committed() && !has_timed_out()) actor.Sleep(100us);
+    actor.Sleep(1ms);
+    const CallRecord create = World::AwaitCall(actor, [&](const auto& done) {
+      world.clients().CreateFile("/quota/file", /*replaces=*/false, /*padding_count=*/0, done);
+    });
+    EXPECT_TRUE(create.status.ok()) << create.status.ToString();
+    EXPECT_TRUE(is_committed());
+    world.simulator().GetNetwork().SetFilter(nullptr);
+  };
+  EXPECT_EQ(RunCombination(1, {.script = script}).failure, "");
+}
+
+// A known issue: the repair moves the shard's sequence, so a cut reports its epoch, which is 0.
+TEST(CombinationRegressionTest, FeedGivesACursorAfterTheRecoveryOfAnUnusedShard) {
+  CommandRecord cursor_command;
+  const auto script = [&](World& world, Actor& actor) {
+    RunSuccessfully(world, actor, "admin balancer off");
+    RunSuccessfully(world, actor, "changes enable");
+    const ShardId new_shard = world.observer().shards().rbegin()->first + 1;
+    while (world.cluster().GetNodeCount() < World::kMaxNodeCount) world.cluster().AddNode();
+    const auto has_timed_out = world.CreateTimeout(120s);
+    while (!world.observer().IsServing(new_shard) && !has_timed_out()) actor.Sleep(100ms);
+    actor.Sleep(10s);
+    RunSuccessfully(world, actor, "changes cursor");
+
+    std::set<size_t> lost_indexes = world.FindVoterIndexes(new_shard);
+    lost_indexes.erase(lost_indexes.begin());
+    const size_t lost_voter_count =
+        std::ranges::count_if(world.FindVoterIndexes(kControllerGroup),
+                              [&](size_t index) { return lost_indexes.contains(index); });
+    const bool is_controller_lost =
+        2 * lost_voter_count > world.FindVoterIndexes(kControllerGroup).size();
+    for (const size_t index : lost_indexes) world.faults().RetireNode(index);
+    actor.Sleep(3s);
+    RunSuccessfully(world, actor,
+                    FormatRecoveryCommand(world, is_controller_lost ? std::vector{kControllerGroup}
+                                                                    : std::vector<GroupId>()));
+    cursor_command = world.RunCommand(actor, "changes cursor");
+    RunSuccessfully(world, actor, "changes enable");
+    RunSuccessfully(world, actor, "changes cursor");
+  };
+  ASSERT_EQ(RunCombination(1, {.script = script}).failure, "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cursor_command.has_succeeded()) << cursor_command.errors,
+                          "repeat 'ridgeway changes enable'");
 }
 
 }  // namespace

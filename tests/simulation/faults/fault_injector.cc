@@ -60,7 +60,7 @@ void FaultInjector::OnEvent() {
     const pb::Intent* import = state.intents.import();
     const Step step{state.intents.intents().size(), state.transactions.size(),
                     std::ranges::count_if(state.transactions,
-                                          [](const auto& each) { return each.second.committed(); }),
+                                          [](const auto& item) { return item.second.committed(); }),
                     import != nullptr && import->staged().has_prepared(), state.last_intent_id};
     if (std::exchange(steps_[state.shard()], step) == step) return;
     if (random_.GenerateBool(step_fault_probability_)) target = index;
@@ -107,7 +107,7 @@ void FaultInjector::Inject(Kind kind, size_t index) {
       machine.LosePower();
       return Undo([this, index] { Restart(index); });
     case Kind::kClusterPowerLoss:
-      for (size_t each = 0; each < cluster_.GetNodeCount(); ++each) Inject(Kind::kPowerLoss, each);
+      for (size_t node = 0; node < cluster_.GetNodeCount(); ++node) Inject(Kind::kPowerLoss, node);
       return;
     case Kind::kGracefulStop:
       machine.Resume();
@@ -134,7 +134,7 @@ void FaultInjector::Inject(Kind kind, size_t index) {
       return Undo([&disk] { disk.is_stalled = false; });
     case Kind::kFullDisk:
       if (random_.GenerateBool(0.7)) return FillDisk(index);
-      for (size_t each = 0; each < cluster_.GetNodeCount(); ++each) FillDisk(each);
+      for (size_t node = 0; node < cluster_.GetNodeCount(); ++node) FillDisk(node);
       return;
     case Kind::kDiskDamage:
       return DamageDisk(damaged_index_.value_or(index));

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "cli/nested_migration.h"
+#include "admin/nested_migration.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ridgeway::simulation {

@@ -66,6 +66,16 @@ TEST_F(LeaderlessReadTest, RenameFromAnotherShardIsNotMissed) {
   EXPECT_EQ(ReadFromFollower("/a/missing"), ErrorCode::kNotFound);
 }
 
+// Here no later message of the leader can tell the followers that the prepare is committed.
+TEST_F(LeaderlessReadTest, UnappliedPrepareCoversTheDestinationOfARename) {
+  const auto rename = test.StartRename("/b/file", "/a/moved");
+  test.WaitForState(2, [](const ShardState& state) { return state.intents.has_locks(); });
+  PauseLeader();
+  ASSERT_EQ(test.Wait(rename), ErrorCode::kOk);
+  EXPECT_EQ(ReadFromFollower("/a/moved"), ErrorCode::kUnavailable);
+  EXPECT_EQ(ReadFromFollower("/a/missing"), ErrorCode::kNotFound);
+}
+
 TEST_F(LeaderlessReadTest, UnappliedDecisionCoversThePathsOfItsIntents) {
   ASSERT_EQ(test.Wait(test.StartRename("/a/directory", "/b/moved")), ErrorCode::kOk);
   PauseLeader();

@@ -214,7 +214,9 @@ TEST(LostCoordinatorTest, RenameThatOnlyOneParticipantCommittedFollowsItsDestina
     test.Create("/lost/moved/file");
     test.StopSurvivor();
     test.StartRename("/lost/moved", "/other/moved");
-    test.WaitForState(owner, [](const ShardState& state) { return state.intents.has_locks(); });
+    for (const ShardId shard : {owner, test.other_}) {
+      test.WaitForState(shard, [](const ShardState& state) { return state.intents.has_locks(); });
+    }
     const ShardId blocked_shard = has_destination_committed ? owner : test.other_;
     test.BlockCallsTo(blocked_shard);
     test.WaitForState(has_destination_committed ? test.other_ : owner,

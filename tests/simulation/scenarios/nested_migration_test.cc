@@ -1,4 +1,4 @@
-#include "cli/nested_migration.h"
+#include "admin/nested_migration.h"
 
 #include <fmt/format.h>
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
+#include "shard/load/fragment_planner.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ridgeway::simulation {
@@ -183,6 +184,20 @@ TEST_F(QuotaCeilingTest, PartitionThatARenameBringsInHasNoAllowance) {
   EXPECT_EQ(Grow("/outside/placed", 1), 1);
 }
 
+TEST_F(QuotaCeilingTest, PartitionThatPreparedBeforeTheQuotaWasSetHasNoAllowance) {
+  test_.MkdirOnShard("/outside", 4);
+  test_.BlockCalls(
+      [](ShardId, const pb::ShardCommand& command) { return command.prepare().has_destination(); });
+  const Future rename = test_.StartRename("/outside", "/team/a/inside");
+  test_.WaitForState(4, [](const ShardState& state) { return state.intents.has_locks(); });
+  SetQuota("/team/a", {.entry_count = kHeadroom});
+  ASSERT_TRUE(test_.FindLeaderState(4)->intents.has_locks());
+  SilencePolls();
+  ASSERT_EQ(test_.Wait(rename), kOk);
+  SilenceQuotas();
+  EXPECT_EQ(Grow("/team/a/inside"), 0);
+}
+
 TEST_F(QuotaCeilingTest, WritesFarBelowTheLimitLogNoCeiling) {
   SetQuota("/team", {.entry_count = 1'000'000, .size_bytes = 1'000'000});
   const auto get_restriction = [this] {
@@ -360,6 +375,49 @@ TEST_P(QuotaMigrationTest, RestrictionFollowsTheUsageWithinTwoSeconds) {
 INSTANTIATE_TEST_SUITE_P(Intervals, QuotaMigrationTest,
                          testing::Combine(testing::Values("/team", "/team/a", "/team/b"),
                                           testing::Values(0, 10, 30, 80, 200)));
+
+// The parameter is the pause between splits in milliseconds.
+class QuotaHotSplitTest : public QuotaCeilingTest, public testing::WithParamInterface<int> {
+ protected:
+  // Each split tries to move the fragment that stores the quota to the next shard.
+  void SplitFor(Duration duration) {
+    for (const TimePoint end = test_.simulator().Now() + duration; test_.simulator().Now() < end;) {
+      const ShardId destination = owner_shard_ % Scenario::kShardCount + 1;
+      const FragmentPlan plan{.fragments = {{{0, kMaxNameHash / 2}, destination}}};
+      ClusterMember& node = *test_.cluster().FindMember(test_.GetLeaderIndex(owner_shard_));
+      test_.GetLeaderMachine(owner_shard_)
+          .GetProcess()
+          ->GetLoop()
+          .StartTimer({}, [&node, plan, source = owner_shard_] {
+            node.replicas().FindReplica(source)->SplitHotDirectory("/team", plan);
+          });
+      test_.simulator().RunFor(GetParam() * 1ms);
+      const Partition* partition =
+          test_.FindLeaderState(destination)->name_space.partitions().FindByKey({"/team", 0});
+      if (partition == nullptr || !partition->HasQuotaLimits()) continue;
+      owner_shard_ = destination;
+      ++handover_count_;
+    }
+  }
+
+  ShardId owner_shard_ = kOwnerShard;
+  int handover_count_ = 0;
+};
+
+TEST_P(QuotaHotSplitTest, RestrictionFollowsTheUsageWithinTwoSeconds) {
+  FillAndSetQuota(0);
+  test_.CreateFiles("/team/b", kHeadroom - 1);
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    ASSERT_EQ(test_.Wait(test_.StartCreate("/team/b/last")), kOk);
+    SplitFor(1800ms);
+    ASSERT_EQ(test_.Wait(test_.StartCreate("/team/a/excess")), kQuotaExceeded);
+    ASSERT_EQ(test_.Wait(test_.StartDelete("/team/b/last")), kOk);
+    SplitFor(1800ms);
+  }
+  EXPECT_GE(handover_count_, 6);
+}
+
+INSTANTIATE_TEST_SUITE_P(Intervals, QuotaHotSplitTest, testing::Values(30, 100, 200));
 
 // The parameter is the number of old files. Apply counts only a small directory.
 class QuotaCeilingSizeTest : public QuotaCeilingTest, public testing::WithParamInterface<size_t> {};

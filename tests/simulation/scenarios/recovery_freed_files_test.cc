@@ -232,23 +232,45 @@ TEST_F(RecoveryAfterUpgradeTest, SurvivorWithAWriteAfterTheUpgradeNeedsNoFlag) {
 class RecoveryWithoutGarbageSettingsTest : public RecoveryFreedFilesTest {
  protected:
   RecoveryWithoutGarbageSettingsTest() : RecoveryFreedFilesTest(/*enables_queue=*/false) {}
+
+  // The survivor's disk then equals that of a cluster whose queue was never on.
+  void FreeFileAndLoseAllOtherNodes() {
+    CreateWithLocations("/lost/file");
+    for (size_t index = 0; index < cluster().GetNodeCount(); ++index) {
+      if (index != survivor_index_) lost_indexes_.insert(index);
+    }
+    StopSurvivor();
+    EnableQueue(/*version=*/1, /*delay_s=*/0);
+    PublishAndDelete("/lost/file");
+    ASSERT_EQ(CollectGarbage(), 1);
+    LoseMajority();
+  }
+
+  void ExpectRefusalWithoutAcceptFreedData() {
+    EXPECT_THAT(recovery_.RecoverAll(/*allows_empty=*/true).message(),
+                HasSubstr("--accept-freed-data"));
+    EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kUnavailable);
+    EXPECT_TRUE(recovery_.RecoverAll(/*allows_empty=*/true, /*accepts_freed_data=*/true).ok());
+    EXPECT_TRUE(recovery_.report().may_lack_garbage_settings);
+  }
 };
 
-// The survivor's disk equals that of a cluster whose queue was never on.
 TEST_F(RecoveryWithoutGarbageSettingsTest, ShardStaysOfflineIfAnotherStartsEmpty) {
-  CreateWithLocations("/lost/file");
-  for (size_t index = 0; index < cluster().GetNodeCount(); ++index) {
-    if (index != survivor_index_) lost_indexes_.insert(index);
-  }
-  StopSurvivor();
-  EnableQueue(/*version=*/1, /*delay_s=*/0);
-  PublishAndDelete("/lost/file");
-  ASSERT_EQ(CollectGarbage(), 1);
-  LoseMajority();
-  EXPECT_THAT(recovery_.RecoverAll(/*allows_empty=*/true).message(),
-              HasSubstr("--accept-freed-data"));
-  EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kUnavailable);
-  EXPECT_TRUE(recovery_.RecoverAll(/*allows_empty=*/true, /*accepts_freed_data=*/true).ok());
+  FreeFileAndLoseAllOtherNodes();
+  ExpectRefusalWithoutAcceptFreedData();
+}
+
+// The new shard is online and has no settings, which does not show that the queue was never on.
+TEST_F(RecoveryWithoutGarbageSettingsTest, ShardStaysOfflineIfAnotherIsAddedDuringTheRecovery) {
+  FreeFileAndLoseAllOtherNodes();
+  ASSERT_TRUE(recovery::ReformGroups(recovery_, recovery_.ListLeaderlessGroups(),
+                                     /*allows_empty=*/true, /*accepts_freed_data=*/false)
+                  .ok());
+  constexpr ShardId kNewShard = kShardCount + 1;
+  for (ShardId count = 0; count < kNewShard; ++count) cluster().AddNode();
+  const auto has_leader = [&] { return cluster().FindLeaderIndex(kNewShard).has_value(); };
+  ASSERT_TRUE(simulator().RunUntil(has_leader, 60s));
+  ExpectRefusalWithoutAcceptFreedData();
 }
 
 }  // namespace

@@ -382,7 +382,7 @@ void TraceCluster::DescribeMigrations(const Partition& partition,
   }
 }
 
-// The curve is a fit to 150 servers under `peak`; see journal/planner.md.
+// The curve is a fit to 150 servers under `peak`; see journal/design/planner.md.
 void TraceCluster::DescribeNode(NodeId node, double load, pb::NodeReport& report) {
   load += kIdleLoad / hosts_[node - 1].core_share;
   const double noise = std::normal_distribution(1.0, 0.05)(random_);

@@ -1,4 +1,4 @@
-#include "cli/cut/audit_report.h"
+#include "admin/cut/audit_report.h"
 
 #include <gmock/gmock.h>
 

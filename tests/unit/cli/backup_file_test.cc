@@ -4,10 +4,10 @@
 #include <fstream>
 #include <iterator>
 
-#include "cli/backup/backup_format.h"
-#include "cli/backup/backup_reader.h"
-#include "cli/backup/backup_writer.h"
-#include "cli/errors.h"
+#include "admin/errors.h"
+#include "backup/backup_format.h"
+#include "backup/backup_reader.h"
+#include "backup/backup_writer.h"
 
 namespace ridgeway {
 namespace {

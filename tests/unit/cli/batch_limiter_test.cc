@@ -1,4 +1,4 @@
-#include "cli/transfer/batch_limiter.h"
+#include "transfer/batch_limiter.h"
 
 #include <gtest/gtest.h>
 

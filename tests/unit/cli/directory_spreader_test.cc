@@ -1,4 +1,4 @@
-#include "cli/transfer/directory_spreader.h"
+#include "transfer/directory_spreader.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

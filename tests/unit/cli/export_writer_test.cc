@@ -1,4 +1,4 @@
-#include "cli/scan/export_writer.h"
+#include "scan/export_writer.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "cli/garbage/freed_data_check.h"
+#include "admin/garbage/freed_data_check.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "cli/backup/id_base.h"
+#include "backup/id_base.h"
 
 #include <gtest/gtest.h>
 

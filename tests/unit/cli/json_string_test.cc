@@ -1,4 +1,4 @@
-#include "cli/json_string.h"
+#include "admin/json_string.h"
 
 #include <gtest/gtest.h>
 

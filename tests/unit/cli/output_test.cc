@@ -1,4 +1,4 @@
-#include "cli/output.h"
+#include "admin/output.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cli/transfer/record_reader.h"
+#include "transfer/record_reader.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -11,7 +11,7 @@
 #include "base/check.h"
 #include "base/descriptor.h"
 #include "base/path.h"
-#include "cli/transfer/entry_json.h"
+#include "transfer/entry_json.h"
 
 namespace ridgeway {
 namespace {

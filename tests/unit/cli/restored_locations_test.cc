@@ -1,4 +1,4 @@
-#include "cli/backup/restored_locations.h"
+#include "backup/restored_locations.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cli/transfer/rounded_ids.h"
+#include "transfer/rounded_ids.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cli/garbage/shared_locations.h"
+#include "admin/garbage/shared_locations.h"
 
 #include <gmock/gmock.h>
 

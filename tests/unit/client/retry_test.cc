@@ -1,6 +1,8 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "protocol/request_id.h"
+#include "protocol/required_entry.h"
 #include "unit/client/fake_cluster.h"
 
 namespace ridgeway {
@@ -279,6 +281,39 @@ TEST_F(ClientRetryTest, LookupsOfALongOverloadAreRetriedOldestFirst) {
   ASSERT_EQ(completed_indexes.size(), 50U);
   const auto find_index = [&](int index) { return std::ranges::find(completed_indexes, index); };
   EXPECT_LT(find_index(10), find_index(40));
+}
+
+// The requests of one shard are lost, so its retries have used up the budget, and have last tried
+// different replicas.
+TEST_F(ClientRetryTest, OverdueLookupsFillTheFrameOfEachNewOneOldestFirst) {
+  std::vector<std::vector<std::string>> frames;
+  network_.SetFilter([&](const Message& message) {
+    if (message.kind != MessageKind::kClientRequest || message.group != 2) return true;
+    std::string_view frame = message.bytes;
+    RemoveFramePrefix(frame);
+    std::vector<std::string>& paths = frames.emplace_back();
+    Request request;
+    for (ByteReader reader(frame); !reader.empty() && DecodeRequest(reader, request);) {
+      paths.emplace_back(request.path);
+    }
+    return false;
+  });
+  for (int index = 100; index < 300; ++index) {
+    client_->Lookup(fmt::format("/2/{}", index), {}, [](const auto&) {});
+    simulator_.RunFor(2ms);
+  }
+  simulator_.RunFor(3s);
+
+  for (int round = 0; round < 20; ++round) {
+    frames.clear();
+    client_->Lookup("/2/new", {}, [](const auto&) {});
+    simulator_.RunFor(100ms);
+    const auto frame = std::ranges::find(frames, "/2/new", [](auto& paths) { return paths[0]; });
+    ASSERT_NE(frame, frames.end());
+    EXPECT_EQ(frame->size(), 8U) << "round " << round;
+    std::erase(*frame, "/2/new");
+    EXPECT_TRUE(std::ranges::is_sorted(*frame)) << fmt::to_string(*frame);
+  }
 }
 
 TEST_F(ClientRetryTest, WriteOfAnOutageSucceedsOnAShardWithoutSpareCapacity) {

@@ -310,6 +310,16 @@ TEST(ConsensusTest, EmptyReplicaQueriesTheVotersThatItsRecoveryFound) {
   EXPECT_THAT(queried_nodes, testing::ElementsAre(1, 2, 3));
 }
 
+TEST(ConsensusTest, FollowersLearnTheCommitOfAMembershipWithoutAHeartbeat) {
+  CoreGroup group(4);
+  group.GetLeader(1).StepTowardVoters({1, 2, 3}, {});
+  group.Settle();
+  for (const NodeId node : {1, 2, 3}) {
+    EXPECT_THAT(group.GetState(node).GetCommittedMembership().membership.voters,
+                testing::ElementsAre(1, 2, 3));
+  }
+}
+
 TEST(ConsensusTest, SecondMembershipChangeWaitsForTheFirstToCommit) {
   CoreGroup group(5);
   HoldMessagesTo(group, 1);

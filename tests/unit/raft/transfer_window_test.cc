@@ -1,5 +1,6 @@
 #include "raft/snapshot/transfer_window.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "raft/snapshot/snapshot_header.h"
@@ -40,6 +41,13 @@ TEST(TransferWindowTest, ShrinksForABusyReceiverOnAFastLink) {
 TEST(TransferWindowTest, KeepsItsRateWhenOtherTrafficDelaysAFastLink) {
   EXPECT_EQ(RunTransfer(1ms, 2ms, 23ms), 6);
   EXPECT_EQ(RunTransfer(1ms, 2ms, 200ms), kMaxInflightSnapshotBlocks / 2);
+}
+
+// The fastest block's round trip is taken for its time on the link. Two blocks in 100 ms are
+// 2.6 MB/s.
+TEST(TransferWindowTest, KnownIssueStaysSmallWhenOtherTrafficDelaysEvenTheFastestBlock) {
+  const size_t window_size = RunTransfer(1ms, 12ms, 100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(window_size, kMaxInflightSnapshotBlocks / 2), "window_size");
 }
 
 }  // namespace

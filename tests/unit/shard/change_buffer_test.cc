@@ -62,6 +62,25 @@ TEST(ChangeBufferTest, SnapshotKeepsOnlyACursorAtItsEnd) {
   EXPECT_EQ(ReadAllChanges(buffer, 1), std::vector<std::string>{"b"});
 }
 
+TEST(ChangeBufferTest, HistoryHashCoversEveryEarlierRecord) {
+  ChangeBuffer first = CreateEnabledBuffer();
+  ChangeBuffer second = first;
+  first.AppendRecord({.change = "a"});
+  second.AppendRecord({.change = "b"});
+  std::vector<uint64_t> hashes;
+  for (int index = 0; index < 1000; ++index) {  // Several chunks.
+    hashes.push_back(first.history_hash());
+    first.AppendRecord({.change = std::string(100, 'x')});
+    second.AppendRecord({.change = std::string(100, 'x')});
+  }
+  for (uint64_t sequence = 1; sequence <= hashes.size(); ++sequence) {
+    EXPECT_EQ(first.ComputeHistoryHash(sequence), hashes[sequence - 1]);
+    EXPECT_NE(second.ComputeHistoryHash(sequence), hashes[sequence - 1]);
+  }
+  second.RestoreState(first.SaveState());
+  EXPECT_EQ(second.ComputeHistoryHash(second.next_sequence()), first.history_hash());
+}
+
 TEST(ChangeBufferTest, RecoveryReusesNoSequenceOfTheLostLog) {
   ChangeBuffer first = CreateEnabledBuffer();
   ChangeBuffer second = first;

@@ -42,7 +42,7 @@ AsyncFileWriter::AsyncFileWriter(LinuxEventLoop& loop) : loop_(loop) {}
 
 std::unique_ptr<AsyncFileWriter> AsyncFileWriter::Create(LinuxEventLoop& loop) {
   // IORING_SETUP_DEFER_TASKRUN would save the loop's thread an interrupt for each write, but it
-  // loses wake-ups. See journal/io-uring.md.
+  // loses wake-ups. See journal/design/io-uring.md.
   constexpr unsigned kFlags = IORING_SETUP_SINGLE_ISSUER;
   auto ring = std::make_unique<io_uring>();
   if (!IsIoUringPermitted() || io_uring_queue_init(1, ring.get(), kFlags) != 0) return nullptr;

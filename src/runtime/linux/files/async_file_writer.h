@@ -15,7 +15,7 @@ namespace ridgeway {
 // Writes and syncs through io_uring, one write at a time. Only the event loop calls it, and the
 // loop never enters the file system: even with RWF_NOWAIT, ext4 waits for its journal to update the
 // file's time. An io_uring worker starts the write and sleeps again, and the kernel starts the sync
-// itself. That is one wake-up, where blocking calls need three. See journal/io-uring.md.
+// itself. That is one wake-up, where blocking calls need three. See journal/design/io-uring.md.
 class AsyncFileWriter final : private LinuxEventLoop::Watcher {
  public:
   // Gets the number of bytes written, or a negated error number.

@@ -9,7 +9,7 @@ namespace ridgeway {
 
 // Decides when a busy real-time loop gives up its core. The kernel never preempts it for another
 // thread of its priority, nor for the kernel workers on which every process's disk syncs depend.
-// See journal/core-sharing.md.
+// See journal/design/core-sharing.md.
 class CoreThrottle {
  public:
   // Returns true if the thread should yield to the others of its priority. A yield costs over 1 us

@@ -70,6 +70,9 @@ void HaltInhibitor::SpinUntilWaitEnds() const {
   while (std::chrono::steady_clock::now() < spin_end_time_.load(std::memory_order_relaxed)) {
     Spin();
     AccountCpuTime();
+    // SCHED_IDLE ranks a thread only within its cgroup or autogroup. A kernel worker that completes
+    // a log sync is outside it, and could wait for a scheduler tick.
+    sched_yield();
   }
 }
 

@@ -8,8 +8,8 @@
 namespace ridgeway {
 
 // Keeps the core of a pinned thread from halting during that thread's short waits. A halted virtual
-// CPU can resume milliseconds late. A SCHED_IDLE thread spins on the core instead, and any other
-// thread preempts it. See journal/design/idle-spinning.md.
+// CPU can resume milliseconds late. A SCHED_IDLE thread spins on the core instead, and yields to
+// any other thread. See journal/design/idle-spinning.md.
 class HaltInhibitor {
  public:
   static constexpr const char* kThreadName = "ridgeway-idle";

@@ -7,7 +7,7 @@ from .mechanisms import select_kind
 from .verdict import Verdict
 from .writes import generate_observations
 
-COLLECTED_WORKLOADS = ("conditional", "exact_quota", "trash", "quota", "delay")
+COLLECTED_WORKLOADS = ("conditional", "exact_quota", "trash", "quota", "delay", "dataset")
 
 
 def get_first_return_times_ns(history: list[Operation], kind: str) -> dict[int, int]:

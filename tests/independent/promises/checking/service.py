@@ -14,14 +14,27 @@ def check_expected_results(history: list[Operation], workload: str) -> Verdict:
         if each.result not in each.details["allowed_results"]])
 
 
-def check_availability(history: list[Operation]) -> Verdict:
+def check_availability(history: list[Operation],
+                       fault_names: tuple[str, ...] = SINGLE_NODE_FAULTS) -> Verdict:
     """No request with the default timeout fails if it starts while at most one node is faulty."""
-    faults = [each for each in history if each.kind == "fault" and each.path in SINGLE_NODE_FAULTS]
+    faults = [each for each in history if each.kind == "fault" and each.path in fault_names]
     requests = [each for each in history if each.details.get("timeout_s") == DEFAULT_TIMEOUT_S
                 and any(fault.invoked_ns <= each.invoked_ns <= fault.returned_ns
                         for fault in faults)]
     return Verdict(len(requests), "requests", [
         f"timeout of {each}" for each in requests if each.result in TIMEOUT_RESULTS])
+
+
+def check_evacuations(history: list[Operation]) -> Verdict:
+    """A node that loses packets is named and emptied, unless `status` blames an overload."""
+    evacuations = [each for each in history if each.kind == "evacuation"]
+    verdict = Verdict(len(evacuations), "nodes that lost packets")
+    for each in evacuations:
+        if each.details.get("replica_count") != 0 or not each.details["fault"]:
+            findings = (verdict.control_stalls if each.details.get("is_overloaded")
+                        else verdict.violations)
+            findings.append(f"expected a fault and no replica after {each}")
+    return verdict
 
 
 def check_retried_writes(history: list[Operation]) -> Verdict:

@@ -9,12 +9,13 @@ from typing import Any, Callable, Iterable, Optional
 
 import ridgeway
 
-from ..history import DEFAULT_TIMEOUT_S, SERVER_COUNT, Entry, HistoryWriter, Operation
+from ..history import (ATTRIBUTE_NAMES, DEFAULT_TIMEOUT_S, SERVER_COUNT, Entry, HistoryWriter,
+                       Operation)
 
 ERROR_NAMES = {
     errno.ENOENT: "not_found", errno.EEXIST: "exists", errno.ENOTDIR: "not_a_directory",
     errno.EISDIR: "is_a_directory", errno.ENOTEMPTY: "not_empty", errno.EINVAL: "invalid_argument",
-    errno.EDQUOT: "quota_exceeded",
+    errno.EDQUOT: "quota_exceeded", errno.EROFS: "read_only",
 }
 ERROR_CLASS_NAMES = {
     ridgeway.UnavailableError: "unavailable", ridgeway.OutcomeUnknownError: "outcome_unknown",
@@ -32,15 +33,40 @@ def get_error_name(error: OSError) -> str:
     return ERROR_CLASS_NAMES.get(type(error), ERROR_NAMES.get(error.errno, repr(error)))
 
 
+def derive_attributes(kind: str, token: int) -> dict[str, Any]:
+    """An update names only some attributes, so it must keep the others."""
+    attributes: dict[str, Any] = {"gid": token >> 28, "user_attributes": {"token": str(token)}}
+    if kind != "update":
+        attributes |= {"mode": token % 0o10000, "uid": token % 2**32}
+    if kind == "create":
+        attributes["layout"] = ("copies", "concatenation")[token >> 1 & 1]
+    return attributes
+
+
+def convert_attributes(entry: Any) -> Optional[dict[str, Any]]:
+    """An entry of release 0.2.0 has none of the properties."""
+    attributes = {name: value for name in ATTRIBUTE_NAMES
+                  if (value := getattr(entry, name, None)) is not None
+                  and value is not False and value != {}}
+    if "layout" in attributes:
+        attributes["layout"] = entry.layout.kind
+    if "user_attributes" in attributes:
+        attributes["user_attributes"] = {
+            name: os.fsdecode(value) for name, value in entry.user_attributes.items()}
+    return attributes or None
+
+
 def convert_entry(entry: Any) -> Entry:
     return Entry(entry.id, entry.type, entry.size, entry.mtime_ns, entry.version,
-                 [[location.server, location.object] for location in entry.locations])
+                 [[location.server, location.object] for location in entry.locations],
+                 convert_attributes(entry))
 
 
 class RecordingClient:
     def __init__(self, config: Path, writer: HistoryWriter, workload: str,
-                 timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+                 timeout_s: float = DEFAULT_TIMEOUT_S, writes_attributes: bool = False) -> None:
         self.client = ridgeway.Client(config, timeout=timeout_s)
+        self.writes_attributes = writes_attributes
         self._writer = writer
         self._workload = workload
         self._timeout_s = timeout_s
@@ -57,6 +83,9 @@ class RecordingClient:
         arguments = {name: details[name] for name in FORWARDED_ARGUMENTS if name in details}
         if kind in ("create", "mkdir", "update"):
             arguments["mtime_ns"] = operation.token = generate_token()
+        if operation.token and self.writes_attributes:
+            attributes = operation.details["attributes"] = derive_attributes(kind, operation.token)
+            arguments |= attributes | {"user_attributes": {"token": b"%d" % operation.token}}
         if kind in ("create", "update"):
             server = details.get("creation_token", operation.token) % SERVER_COUNT
             arguments["locations"] = [(server, operation.token), *details.get("kept_locations", ())]
@@ -106,15 +135,15 @@ class RecordingClient:
         return operations
 
     def record_listing(self, path: str) -> Operation:
-        return self._record_scan("list", path, {}, lambda: (
+        return self.record_scan("list", path, {}, lambda: (
             (f"{path}/{entry.name}", entry) for entry in self.client.list(path)))
 
     def record_walk(self, kind: str, path: str, server: Optional[int] = None) -> Operation:
-        return self._record_scan(kind, path, {"server": server},
-                                 lambda: self.client.walk(path, server=server))
+        return self.record_scan(kind, path, {"server": server},
+                                lambda: self.client.walk(path, server=server))
 
-    def _record_scan(self, kind: str, path: str, details: dict[str, Any],
-                     start_scan: Callable[[], Iterable[tuple[Any, Any]]]) -> Operation:
+    def record_scan(self, kind: str, path: str, details: dict[str, Any],
+                    start_scan: Callable[[], Iterable[tuple[Any, Any]]]) -> Operation:
         operation = self._begin_operation(kind, path, "", details)
         result = None
         try:

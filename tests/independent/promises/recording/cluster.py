@@ -8,8 +8,9 @@ import subprocess
 import time
 from collections import defaultdict
 from contextlib import closing
+from operator import itemgetter
 from pathlib import Path
-from typing import Any, Iterable
+from typing import Any, Callable, Iterable, Sequence
 
 from .network import BASE_GROUP_ID, get_node_port
 
@@ -24,32 +25,42 @@ class ClusterError(Exception):
     """A node exited by itself, or the cluster did not recover."""
 
 
-def run_command(*arguments: object) -> Any:
-    """Runs `ridgeway --json` and returns its parsed output."""
+def run_program(program: str, *arguments: object) -> str:
+    """Runs `program --json` and returns its output."""
     if "--timeout" not in arguments:
         arguments += ("--timeout", RECOVERY_TIMEOUT_S)
-    process = subprocess.run(["ridgeway", "--json", *map(str, arguments)], text=True,
+    process = subprocess.run([program, "--json", *map(str, arguments)], text=True,
                              capture_output=True, check=False)
     if process.returncode != 0:
         raise CommandError(f"{process.stderr.strip()} {process.stdout.strip()}".strip())
-    return json.loads(process.stdout or "null")
+    return process.stdout
+
+
+def run_command(*arguments: object, program: str = "ridgeway") -> Any:
+    return json.loads(run_program(program, *arguments) or "null")
 
 
 class Cluster:
     """Nodes are named by the N of their directory `node-N`, which outlives a node's id."""
 
-    def __init__(self, directory: Path, node_count: int) -> None:
+    def __init__(self, directory: Path, node_count: int, options: Sequence[object] = (),
+                 program_prefix: str = "") -> None:
+        """`options` go to `cluster start`. `program_prefix` selects programs outside PATH."""
         self.directory = directory
         self.config = directory / "client.toml"
         self.nodes = list(range(1, node_count + 1))
+        self.program_prefixes = dict.fromkeys(self.nodes, program_prefix)
+        self._options = options
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def __enter__(self) -> "Cluster":
+        program = self.program_prefixes[1] + "ridgeway"
         try:
-            run_command("cluster", "start", "--directory", self.directory,
-                        "--nodes", len(self.nodes), "--base-port", get_node_port(1))
+            run_command("cluster", "start", "--directory", self.directory, *self._options,
+                        "--nodes", len(self.nodes), "--base-port", get_node_port(1),
+                        program=program)
         finally:
-            run_command("cluster", "stop", "--directory", self.directory)
+            run_command("cluster", "stop", "--directory", self.directory, program=program)
         self.start_nodes(self.nodes)
         return self
 
@@ -67,24 +78,29 @@ class Cluster:
         path.write_text(f"{setting}\n{self.config.read_text()}")
         return path
 
-    def read_metrics(self, nodes: Iterable[int]) -> dict[str, float]:
+    def read_metrics(self, nodes: Iterable[int],
+                     timeout_s: float = RECOVERY_TIMEOUT_S) -> dict[str, float]:
         """Returns each metric's sum over `nodes` and labels, without the prefix `ridgeway_`."""
         sums: dict[str, float] = defaultdict(float)
         for node in nodes:
             with closing(http.client.HTTPConnection("127.0.0.1", get_node_port(node) + 1,
-                                                    timeout=RECOVERY_TIMEOUT_S)) as connection:
+                                                    timeout=timeout_s)) as connection:
                 connection.request("GET", "/metrics")
                 text = connection.getresponse().read().decode()
             for name, value in re.findall(r"^ridgeway_(\w+).* (\S+)$", text, re.MULTILINE):
                 sums[name] += float(value)
         return sums
 
+    def write_setting(self, node: int, key: str, value: int | None) -> None:
+        """Sets `key` in the node's configuration, or removes it if `value` is None."""
+        path = self.directory / f"node-{node}" / "node.toml"
+        text = re.sub(rf"^{key} = .*\n", "", path.read_text(), flags=re.MULTILINE)
+        path.write_text(text if value is None else f"{key} = {value}\n{text}")
+
     def restart_with_setting(self, key: str, value: int | None) -> None:
-        """Sets `key` in each node's configuration, or removes it if `value` is None."""
         self.stop_nodes(self.nodes)
-        for path in self.directory.glob("node-*/node.toml"):
-            text = re.sub(rf"^{key} = .*\n", "", path.read_text(), flags=re.MULTILINE)
-            path.write_text(text if value is None else f"{key} = {value}\n{text}")
+        for node in self.nodes:
+            self.write_setting(node, key, value)
         self.start_nodes(self.nodes)
 
     def list_pids(self) -> list[int]:
@@ -98,8 +114,8 @@ class Cluster:
             directory = self.directory / f"node-{node}"
             with (directory / "ridgewayd.log").open("ab") as log:
                 self._processes[node] = subprocess.Popen(
-                    ["ridgewayd", "--config", directory / "node.toml"], stdout=log, stderr=log,
-                    group=BASE_GROUP_ID + node)
+                    [self.program_prefixes[node] + "ridgewayd", "--config",
+                     directory / "node.toml"], stdout=log, stderr=log, group=BASE_GROUP_ID + node)
 
     def signal_nodes(self, nodes: Iterable[int], signal_number: int) -> None:
         for node in nodes:
@@ -122,25 +138,26 @@ class Cluster:
         del self._processes[node]
 
     def wait_until_settled(self) -> dict[int, list[int]]:
-        return self._wait_for_status("settled")
+        return self.wait_for_status("settled", itemgetter("settled"))
 
     def wait_until_serving(self) -> dict[int, list[int]]:
         """Does not wait for leaderships to return, which takes a minute after repeated faults."""
-        return self._wait_for_status("serving")
+        return self.wait_for_status("serving", itemgetter("serving"))
 
-    def _wait_for_status(self, flag: str) -> dict[int, list[int]]:
+    def wait_for_status(self, description: str,
+                        is_expected: Callable[[Any], bool]) -> dict[int, list[int]]:
         """Returns the nodes of each group, its leader first. Group 0 is the controller."""
         deadline = time.monotonic() + RECOVERY_TIMEOUT_S
         while True:
             self._require_running_nodes()
             try:
                 status = self.run_command("status", "--timeout", 2)
+                if is_expected(status) and (placement := self._parse_placement(status)):
+                    return placement
             except CommandError as error:
-                status = {flag: False, "error": str(error)}
-            if status[flag] and (placement := self._parse_placement(status)):
-                return placement
+                status = error
             if time.monotonic() > deadline:
-                raise ClusterError(f"not {flag} after {RECOVERY_TIMEOUT_S} s: {status}")
+                raise ClusterError(f"not {description} after {RECOVERY_TIMEOUT_S} s: {status}")
             time.sleep(0.1)
 
     def _parse_placement(self, status: Any) -> dict[int, list[int]]:

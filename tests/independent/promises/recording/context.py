@@ -1,6 +1,7 @@
 """What the processes of a run share."""
 
-import multiprocessing
+import ctypes
+import mmap
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -14,20 +15,26 @@ RENAME_WRITER_COUNT = 4
 
 
 class Context:
-    """Created before the workers are forked. The counters are in shared memory."""
+    """All contexts of one `directory` share their counters, through a mapped file."""
 
     def __init__(self, directory: Path, cluster: Cluster, spare_cores: list[int]) -> None:
         self.spare_cores = spare_cores  # Those of no scenario.
         self.directory = directory
         self.cluster = cluster
         self.writer = HistoryWriter(directory, "history")
-        self.round_index = multiprocessing.RawValue("i", 0)
-        self.is_stopping = multiprocessing.RawValue("b", False)
-        self.are_backups_enabled = multiprocessing.RawValue("b", False)
-        self.file_indexes = multiprocessing.RawArray("i", RENAME_WRITER_COUNT)
+        self.writes_attributes = False
+        with (directory / "shared-counters").open("a+b") as file:
+            file.truncate(mmap.PAGESIZE)
+            memory = mmap.mmap(file.fileno(), mmap.PAGESIZE)
+        self.round_index = ctypes.c_int32.from_buffer(memory, 0)
+        self.is_stopping = ctypes.c_bool.from_buffer(memory, 4)
+        self.are_backups_enabled = ctypes.c_bool.from_buffer(memory, 5)
+        self.updated_index = ctypes.c_int32.from_buffer(memory, 8)
+        self.file_indexes = (ctypes.c_int32 * RENAME_WRITER_COUNT).from_buffer(memory, 12)
 
     def open_client(self, workload: str, timeout_s: float = DEFAULT_TIMEOUT_S) -> RecordingClient:
-        return RecordingClient(self.cluster.config, self.writer, workload, timeout_s)
+        return RecordingClient(self.cluster.config, self.writer, workload, timeout_s,
+                               self.writes_attributes)
 
     def generate_ticks(self, interval_s: float) -> Iterator[int]:
         """Yields at multiples of `interval_s`, in all processes at once, until the run stops."""

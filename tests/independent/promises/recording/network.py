@@ -3,6 +3,7 @@
 import ctypes
 import fcntl
 import os
+import re
 import socket
 import struct
 import subprocess
@@ -14,6 +15,8 @@ READER = 100  # The source of a link from the processes that called join_reader_
 CLONE_NEWNET = 0x40000000
 SIOCSIFFLAGS = 0x8914
 IFF_UP = 1
+# In the clear header of a datagram: the type of a bundle's fragment, and the peers' destination.
+PEER_BUNDLE_MATCH = "@th,72,8 4 @th,96,32 0xfefefefe"
 
 
 def get_node_port(node: int) -> int:
@@ -23,6 +26,17 @@ def get_node_port(node: int) -> int:
 def join_reader_group() -> None:
     """Marks the packets of the sockets that this process opens from now on as READER's."""
     os.setgid(BASE_GROUP_ID + READER)
+
+
+def count_peer_bundles() -> int:
+    """No metric counts them, so the kernel does, from the first call on."""
+    rule = f"meta l4proto udp {PEER_BUNDLE_MATCH} counter name bundles"
+    script = ["table ip counters {", "counter bundles {}", "chain input {",
+              "type filter hook input priority 1", "}", "}", "flush chain ip counters input",
+              f"add rule ip counters input {rule}", ""]
+    subprocess.run(["nft", "-f", "-"], input="\n".join(script), text=True, check=True)
+    listing = subprocess.check_output(["nft", "list counter ip counters bundles"], text=True)
+    return int(re.findall(r"packets (\d+)", listing)[0])
 
 
 class PrivateNetwork:
@@ -52,6 +66,10 @@ class PrivateNetwork:
 
     def drop_datagrams(self, percent: int) -> None:
         self._replace_rules([f"meta l4proto udp numgen random mod 100 < {percent} drop"])
+
+    def drop_packets_of_node(self, node: int, percent: int) -> None:
+        self._replace_rules([f"{selector} numgen random mod 100 < {percent} drop" for selector
+                             in (f"meta mark {node}", f"th dport {get_node_port(node)}")])
 
     def drop_reply_datagrams(self) -> None:
         self._replace_rules(["meta l4proto udp meta mark != 0 drop"])

@@ -40,7 +40,6 @@ def create_files(context: Context, directory: str, shard: int) -> None:
     client = context.open_client(directory[1:])
     for index in range(FILE_COUNT):
         client.call("create", f"{directory}/{index}")
-    context.file_indexes[0] = 0  # An earlier workload left an index above FILE_COUNT.
 
 
 def run_updater(context: Context, directory: str) -> None:
@@ -48,7 +47,7 @@ def run_updater(context: Context, directory: str) -> None:
     for _ in context.generate_ticks(0.004):
         index = random.randrange(FILE_COUNT)
         client.call("update", f"{directory}/{index}")
-        context.file_indexes[0] = index
+        context.updated_index.value = index
 
 
 def run_reader(context: Context, directory: str, timeout_s: float) -> None:
@@ -59,7 +58,7 @@ def run_reader(context: Context, directory: str, timeout_s: float) -> None:
         if tick % 16 == 0:
             client.record_listing(directory)
         else:
-            index = random.choice((context.file_indexes[0], random.randrange(FILE_COUNT)))
+            index = random.choice((context.updated_index.value, random.randrange(FILE_COUNT)))
             client.call("lookup", f"{directory}/{index}")
 
 

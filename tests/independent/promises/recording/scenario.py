@@ -8,7 +8,7 @@ import sys
 import time
 import traceback
 from pathlib import Path
-from typing import Callable
+from typing import Callable, Sequence
 
 from .background import LARGE_FILE_DIRECTORY
 from .client import RecordingClient
@@ -21,6 +21,7 @@ from .grants import GRANT_DIRECTORIES, issue_credentials, record_revocation
 from .host_cache import record_host_cache
 from .hot_splits import record_hot_splits
 from .isolation import IsolationExperiment
+from .loaded_scenarios import LOADED_SCENARIOS
 from .long_paths import create_long_path
 from .lost_majority import record_lost_majorities
 from .network import PrivateNetwork
@@ -36,6 +37,7 @@ from .tree_workload import create_trees
 from .workers import list_process_workers, run_workers
 
 CLUSTER_SIZE = 5
+MAX_CLUSTER_SIZE = 7
 CORES_PER_SCENARIO = 6
 MUST_SUCCEED = {"allowed_results": ["ok"]}
 
@@ -134,7 +136,7 @@ def record_feature_scenario(context: Context, network: PrivateNetwork, _: float,
 
 
 SCENARIOS: dict[str, Callable[[Context, PrivateNetwork, float, int], None]] = {
-    "core": record_core_scenario, "features": record_feature_scenario}
+    "core": record_core_scenario, "features": record_feature_scenario, **LOADED_SCENARIOS}
 
 
 def record_history(directory: Path, cores: list[int], spare_cores: list[int], duration_s: float,
@@ -143,7 +145,7 @@ def record_history(directory: Path, cores: list[int], spare_cores: list[int], du
     os.sched_setaffinity(0, cores)
     directory.mkdir(mode=0o700)
     os.environ["RIDGEWAY_CACHE_DIRECTORY"] = str(directory)
-    network = PrivateNetwork(CLUSTER_SIZE)
+    network = PrivateNetwork(MAX_CLUSTER_SIZE)
     context = Context(directory, Cluster(directory / "cluster", CLUSTER_SIZE), spare_cores)
     with context.record_interval("run", workload="recovery", details=MUST_SUCCEED,
                                  result="aborted") as run:
@@ -155,15 +157,15 @@ def record_history(directory: Path, cores: list[int], spare_cores: list[int], du
             run.result = repr(error)
 
 
-def record_histories(directory: Path, duration_s: float, seed: int) -> None:
+def record_histories(directory: Path, names: Sequence[str], duration_s: float, seed: int) -> None:
     """Runs the scenarios in parallel, each with its own cluster and subdirectory."""
     cores = list(os.sched_getaffinity(0))
     random.shuffle(cores)
     core_cycle = itertools.cycle(cores)
-    spare_cores = cores[len(SCENARIOS) * CORES_PER_SCENARIO:]
+    spare_cores = cores[len(names) * CORES_PER_SCENARIO:]
     processes = [multiprocessing.Process(target=record_history, args=(
         directory / name, list(itertools.islice(core_cycle, CORES_PER_SCENARIO)), spare_cores,
-        duration_s, seed)) for name in SCENARIOS]
+        duration_s, seed)) for name in names]
     for process in processes:
         process.start()
     for process in processes:

@@ -1,3 +1,4 @@
+#include "base/name_hash.h"
 #include "base/path.h"
 #include "simulation/combinations/feature.h"
 #include "simulation/combinations/models/call_log.h"
@@ -7,7 +8,7 @@ namespace ridgeway::simulation {
 namespace {
 
 // A live file leaves the namespace of an online shard only through a call that may have succeeded.
-// A clone also removes its staged copies.
+// A clone also removes the staged copies beside its destination.
 class FileRemovalChecker final : public Feature {
  public:
   using Feature::Feature;
@@ -15,11 +16,25 @@ class FileRemovalChecker final : public Feature {
   void StartObserving() override {
     calls_ = &world_.GetModel<CallLog>();
     world_.observer().shard_changed.Subscribe(this, &FileRemovalChecker::CheckRemovals);
+    world_.command_started.Subscribe([this](const CommandRecord& command) {
+      if (command.arguments[0] == "clone") doubtful_destinations_.insert(command.arguments.back());
+    });
+    world_.clients().call_ended.Subscribe([this](const CallRecord& call) {
+      if (call.operation == "clone" && !call.status.ok())
+        doubtful_destinations_.insert(call.destination);
+    });
   }
 
  private:
+  static bool IsStagedFor(std::string_view destination, std::string_view path) {
+    return path.starts_with(
+        fmt::format("{}{}{:08x}-", GetParentPath(destination), kStagingComponent,
+                    HashName(/*seed=*/0, fmt::format("{}/", GetBaseName(destination)))));
+  }
+
   // A rename counts, since one step can also have the removal at the new path.
   static bool CanRemove(const CallRecord& call, std::string_view path) {
+    if (call.operation == "clone") return IsStagedFor(call.destination, path);
     if (call.operation == "create") return call.replaces && call.path == path;
     if (call.operation == "rename" && call.replaces && call.destination == path) return true;
     return (call.operation == "delete" || call.operation == "rename" ||
@@ -32,7 +47,10 @@ class FileRemovalChecker final : public Feature {
     for (const auto& [id, entry] : before.entries) {
       if (entry.is_directory || after.entries.contains(id) || IsTrashPath(entry.path) ||
           world_.observer().HasCopyOf(id) ||
-          entry.path.find(kStagingComponent) != std::string::npos)
+          std::ranges::any_of(doubtful_destinations_,
+                              [&path = entry.path](const std::string& destination) {
+                                return IsStagedFor(destination, path);
+                              }))
         continue;
       if (calls_->HasPossibleCause(
               before.GetEarliestDecisionTime(Now()),
@@ -44,6 +62,8 @@ class FileRemovalChecker final : public Feature {
   }
 
   CallLog* calls_ = nullptr;
+  // Of the clones that may have failed or been killed, whose removals can arrive at any later time.
+  std::set<std::string> doubtful_destinations_;
 };
 
 const FeatureRegistration<FileRemovalChecker> kRegistration("check_file_removals", 1);

@@ -33,6 +33,7 @@ class GarbageDeliveryChecker final : public Feature {
     });
     store_->object_delivered.Subscribe(this, &GarbageDeliveryChecker::CheckDelivery);
     world_.observer().shard_changed.Subscribe(this, &GarbageDeliveryChecker::RecordShardChange);
+    world_.command_ended.Subscribe(this, &GarbageDeliveryChecker::RecordSweep);
     world_.clients().call_ended.Subscribe([this](const CallRecord& call) {
       if (!call.status.ok()) return;
       RecordAcknowledgedRemoval(call);
@@ -42,6 +43,7 @@ class GarbageDeliveryChecker final : public Feature {
   }
 
   std::string DescribeRemainingWork() override {
+    // An orphaned copy keeps a sweep from queueing the object, and may then go with the queue off.
     std::erase_if(undelivered_, [&](const auto& item) {
       return store_->GetObject(item.first).has_orphaned_copy;
     });
@@ -56,7 +58,34 @@ class GarbageDeliveryChecker final : public Feature {
     TimePoint time;
     ShardId shard = 0;
     LogIndex index = 0;
+    std::optional<TimePoint> sweep_end_time;  // Of the first successful one that started later.
   };
+
+  void RecordSweep(const CommandRecord& command) {
+    if (!command.IsSubcommand("garbage", "sweep") || !command.has_succeeded()) return;
+    for (auto& [id, release] : undelivered_) {
+      if (release.time < command.start_time && !release.sweep_end_time)
+        release.sweep_end_time = Now();
+    }
+  }
+
+  // No signal tells of a release on a shard that has another owner.
+  void RecordSharedReleases(const ShardView& before, const ShardView& after) {
+    for (const auto& [entry_id, entry] : before.entries) {
+      const auto later = after.entries.find(entry_id);
+      for (const ObjectId id : entry.objects) {
+        if (!store_->GetObject(id).was_shared ||
+            (later != after.entries.end() && std::ranges::count(later->second.objects, id) > 0)) {
+          continue;
+        }
+        releasing_shards_[id].insert(after.id);
+        may_be_queued_[id] |=
+            after.is_offline() ||
+            settings_->GetPossibilities(before.GetEarliestDecisionTime(Now()), Now())
+                .may_be_enabled;
+      }
+    }
+  }
 
   bool IsInTransit(ObjectId id) const {
     for (const auto& [shard_id, shard] : world_.observer().shards()) {
@@ -97,27 +126,32 @@ class GarbageDeliveryChecker final : public Feature {
     const bool is_certain = !is_decided_by_recovery &&
                             before.incarnation() == after.incarnation() &&
                             store_->GetObject(id).owners.empty() && !IsInTransit(id);
+    releasing_shards_[id].insert(after.id);
     may_be_queued_[id] |= settings.may_be_enabled || after.is_offline();
     if (is_certain && !settings.may_be_disabled) undelivered_[id] = {Now(), after.id, after.index};
   }
 
+  // A sweep queues an object on any of the shards that have released it.
+  std::set<ShardId> ListQueueingShards(ObjectId id, const Release& release) {
+    return store_->GetObject(id).was_shared ? releasing_shards_[id] : std::set{release.shard};
+  }
+
   void RecordShardChange(const ShardView& before, const ShardView& after) {
+    RecordSharedReleases(before, after);
     if (!before.garbage.suspensions().empty() || before.voters != after.voters)
       blocked_times_[after.id] = Now();
     if (HasDelayRestarted(before.garbage, after.garbage)) restart_times_[after.id] = Now();
     if (before.incarnation() == after.incarnation()) return;
     last_recovery_time_ = Now();
-    // A sweep queues an object on any of the shards that have released it.
     std::erase_if(undelivered_, [&](const auto& item) {
-      return item.second.shard == after.id || store_->GetObject(item.first).was_shared;
+      return ListQueueingShards(item.first, item.second).contains(after.id);
     });
     for (auto& [id, may_be_queued] : may_be_queued_) may_be_queued = true;
   }
 
   void CheckDelivery(const ObjectId& id, const CallRecord& /*read*/) {
     undelivered_.erase(id);
-    // No signal tells of a release on a shard that has another owner.
-    if (may_be_queued_.contains(id) && !may_be_queued_[id] && !store_->GetObject(id).was_shared) {
+    if (may_be_queued_.contains(id) && !may_be_queued_[id]) {
       world_.Fail("object {} was delivered, but its file lost it while the queue was off", id);
     }
   }
@@ -137,12 +171,16 @@ class GarbageDeliveryChecker final : public Feature {
     if (world_.has_wrong_clock) return;
     const Duration delay = settings_->GetPossibilities(start, Now()).max_delay;
     for (const auto& [id, release] : undelivered_) {
-      // A fault can postpone the dating of a release.
-      const TimePoint dating_time =
-          std::max({release.time, restart_times_[release.shard], world_.GetStableSince()});
-      if (dating_time + delay * 1.02 > start || !MustDeliver(release.shard, start) ||
-          store_->GetObject(id).was_shared)
-        continue;
+      const ObjectStore::Object& object = store_->GetObject(id);
+      if (object.has_orphaned_copy || (object.was_shared && !release.sweep_end_time)) continue;
+      const TimePoint queue_time = object.was_shared ? *release.sweep_end_time : release.time;
+      const auto is_due_on = [&](ShardId shard) {
+        // A fault can postpone the dating of a release.
+        const TimePoint dating_time =
+            std::max({queue_time, restart_times_[shard], world_.GetStableSince()});
+        return dating_time + delay * 1.02 <= start && MustDeliver(shard, start);
+      };
+      if (!std::ranges::all_of(ListQueueingShards(id, release), is_due_on)) continue;
       return world_.Fail("a batch of garbage was empty, but object {} on shard {} is due", id,
                          release.shard);
     }
@@ -152,6 +190,7 @@ class GarbageDeliveryChecker final : public Feature {
   ObjectStore* store_ = nullptr;
   std::map<ObjectId, Release> undelivered_;
   std::map<ObjectId, bool> may_be_queued_;
+  std::map<ObjectId, std::set<ShardId>> releasing_shards_;
   std::map<ObjectId, TimePoint> removal_times_;
   std::map<ShardId, TimePoint> blocked_times_;
   std::map<ShardId, TimePoint> restart_times_;

@@ -1,3 +1,7 @@
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
 #include "simulation/combinations/combination_run.h"
 #include "simulation/combinations/feature.h"
 #include "simulation/combinations/models/quota_usage.h"
@@ -8,6 +12,8 @@ namespace {
 constexpr Duration kReactionTime = QuotaUsageModel::kReactionTime;
 constexpr Duration kSilenceDetectionTime = 4500ms;
 constexpr uint64_t kMinAllowance = 2;
+// A shard checks its allowance four times a second. The rest is for the commits in progress.
+constexpr Duration kAllowanceCheckInterval = 250ms + 20ms;
 
 // A quota refuses growth when it is full, and only then: exactly within one partition, and
 // otherwise within the documented time, as long as the cluster is stable.
@@ -22,6 +28,13 @@ class QuotaLimitChecker final : public Feature {
   }
 
  private:
+  // The successful calls that added an entry to one quota during one outage of its shard.
+  struct OutageGrowth {
+    uint64_t call_count = 0;
+    // For each shard, the entries of the `kAllowanceCheckInterval` that ends with its last call.
+    std::map<ShardId, std::deque<std::pair<TimePoint, EntryId>>> last_entries;
+  };
+
   void CheckCall(const CallRecord& call) {
     const std::string& target = call.destination.empty() ? call.path : call.destination;
     if (call.status.code() == ErrorCode::kQuotaExceeded) return CheckRefusal(call, target);
@@ -36,7 +49,7 @@ class QuotaLimitChecker final : public Feature {
       return;
     for (const std::string& path : model_->ListPaths()) {
       if (IsBelowQuota(target, path) && !(is_move && IsBelowQuota(call.path, path)))
-        CheckGrowth(call, path);
+        CheckGrowth(call, target, path);
     }
   }
 
@@ -65,13 +78,13 @@ class QuotaLimitChecker final : public Feature {
     return world_.GetStableSince() + kReactionTime + 1s < call.start_time;
   }
 
-  void CheckGrowth(const CallRecord& call, const std::string& path) {
+  void CheckGrowth(const CallRecord& call, const std::string& target, const std::string& path) {
     const auto is_full = [&](const QuotaSample& sample) {
       return sample.is_owner_serving &&
              (sample.min_known_usage.entry_count >= sample.limits.entry_count ||
               sample.min_known_usage.size_bytes > sample.limits.size_bytes);
     };
-    CheckAllowances(call, path);
+    CheckAllowances(call, target, path);
     const auto is_exactly_full = [&](const QuotaSample& sample) {
       return sample.is_one_exact_partition && is_full(sample);
     };
@@ -82,8 +95,33 @@ class QuotaLimitChecker final : public Feature {
     }
   }
 
-  // While the quota's shard is down, the other shards together grow by at most the limit.
-  void CheckAllowances(const CallRecord& call, const std::string& path) {
+  void RecordGrowth(const std::string& target, OutageGrowth& growth) const {
+    ++growth.call_count;
+    world_.observer().VisitEntries([&](const ShardView& shard, EntryId id, const EntryView& entry) {
+      if (entry.path != target) return;
+      auto& entries = growth.last_entries[shard.id];
+      entries.emplace_back(Now(), id);
+      while (entries.front().first + kAllowanceCheckInterval < Now()) entries.pop_front();
+    });
+  }
+
+  // Returns the number of entries below `path` that their shard may have accepted after the last
+  // check that found allowance. Earlier intervals ended with such a check, so they are not exempt.
+  uint64_t CountUncheckedEntries(const std::string& path, const OutageGrowth& growth) const {
+    absl::flat_hash_set<EntryId> ids;
+    for (const auto& [shard, entries] : growth.last_entries) {
+      for (const auto& [time, id] : entries) ids.insert(id);
+    }
+    uint64_t entry_count = 0;
+    world_.observer().VisitEntries([&](const ShardView&, EntryId id, const EntryView& entry) {
+      if (IsBelowQuota(entry.path, path)) entry_count += ids.erase(id);
+    });
+    return entry_count;
+  }
+
+  // While the quota's shard is down, the other shards together grow by at most the limit, and each
+  // by what it accepts between two checks of its allowance.
+  void CheckAllowances(const CallRecord& call, const std::string& target, const std::string& path) {
     const TimePoint start = world_.GetStableSince() + kSilenceDetectionTime;
     const QuotaSample& first = model_->GetSamples(path, start).front().second;
     const QuotaSample& last = model_->GetSamples(path, Now()).back().second;
@@ -95,8 +133,11 @@ class QuotaLimitChecker final : public Feature {
     }
     const uint64_t max_growth =
         last.limits.entry_count + kMinAllowance * world_.observer().shards().size();
-    if (++unconfirmed_growth_[{path, start}] > max_growth &&
-        last.min_usage.entry_count > first.max_usage.entry_count + max_growth) {
+    OutageGrowth& growth = outage_growths_[{path, start}];
+    RecordGrowth(target, growth);
+    if (growth.call_count > max_growth &&
+        last.min_usage.entry_count >
+            first.max_usage.entry_count + max_growth + CountUncheckedEntries(path, growth)) {
       world_.Fail("{} grew to {} entries while its shard was down, with a limit of {}", path,
                   last.min_usage.entry_count, last.limits.entry_count);
     }
@@ -163,7 +204,7 @@ class QuotaLimitChecker final : public Feature {
 
   QuotaUsageModel* model_ = nullptr;
   TimePoint directory_arrival_time_;
-  std::map<std::pair<std::string, TimePoint>, uint64_t> unconfirmed_growth_;  // For each outage.
+  std::map<std::pair<std::string, TimePoint>, OutageGrowth> outage_growths_;
 };
 
 const FeatureRegistration<QuotaLimitChecker> kRegistration("check_quota_limits", 1);

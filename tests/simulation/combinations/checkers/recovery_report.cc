@@ -25,13 +25,28 @@ class RecoveryReportChecker final : public Feature {
     TimePoint time;
   };
 
+  struct Absence {
+    TimePoint start_time;
+    TimePoint end_time = TimePoint::max();
+  };
+
+  bool WasAbsentDuringReport(ShardId shard, EntryId id,
+                             const RecoveryRecord::ReportedShard& reported) {
+    return std::ranges::any_of(absences_[{shard, id}], [&](const Absence& absence) {
+      return absence.start_time <= reported.run_end_time &&
+             absence.end_time >= reported.run_start_time;
+    });
+  }
+
   void RecordPaths(const ShardView& before, const ShardView& after) {
     const bool is_recovering = !recoveries_->current().lost_states.empty();
     for (const auto& [id, entry] : before.entries) {
       if (is_recovering && !before.is_offline() && !after.entries.contains(id))
-        departed_ids_.insert(id);
+        absences_[{after.id, id}].push_back({.start_time = Now()});
     }
     for (const auto& [id, entry] : after.entries) {
+      if (const auto absence = absences_.find({after.id, id}); absence != absences_.end())
+        absence->second.back().end_time = std::min(absence->second.back().end_time, Now());
       if (is_recovering) surviving_ids_.insert(id);
       if (!before.is_offline() && placements_[id].path != entry.path)
         placements_[id] = {entry.path, Now()};
@@ -51,14 +66,14 @@ class RecoveryReportChecker final : public Feature {
       if (!world_.has_wrong_clock) CheckLostFiles(recovery, lost, loss_start);
     }
     surviving_ids_.clear();
-    departed_ids_.clear();
+    absences_.clear();
   }
 
   // A later run of the command lists what the shard has by then.
   void CheckDirectories(const ShardView& repaired, const RecoveryRecord::ReportedShard& reported) {
     for (const auto& [id, entry] : world_.observer().shards().at(repaired.id).entries) {
       if (!repaired.entries.contains(id) || repaired.entries.at(id).path != entry.path ||
-          departed_ids_.contains(id))
+          WasAbsentDuringReport(repaired.id, id, reported))
         continue;
       const auto has_entry = [&path = entry.path](const std::string& directory) {
         return HasPathPrefix(path, directory);
@@ -92,8 +107,7 @@ class RecoveryReportChecker final : public Feature {
   RecoveryLog* recoveries_ = nullptr;
   std::map<EntryId, Placement> placements_;
   std::set<EntryId> surviving_ids_;
-  // These have left a shard during the recovery, and may have returned after its report.
-  std::set<EntryId> departed_ids_;
+  std::map<std::pair<ShardId, EntryId>, std::vector<Absence>> absences_;  // During the recovery.
 };
 
 const FeatureRegistration<RecoveryReportChecker> kRegistration("check_recovery_report", 1);

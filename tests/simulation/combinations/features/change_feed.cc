@@ -1,10 +1,10 @@
 #include <list>
 
+#include "admin/cut/cut_walker.h"
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
 #include "base/trash_path.h"
-#include "cli/cut/cut_walker.h"
 #include "protocol/change_record.h"
 #include "simulation/combinations/feature.h"
 
@@ -127,7 +127,8 @@ class ChangeFeed final : public Feature {
           break;
         }
         if (attempt == 30)
-          world_.Fail("a replay does not end: {}", change_count.status().ToString());
+          world_.Fail("a replay does not end: read_changes: {}; final cut: {}",
+                      change_count.status().ToString(), final_cut.status().ToString());
         actor.Sleep(100ms);
         final_cut = change_count.ok() ? ReadCut(*session) : change_count.status();
       }
@@ -153,7 +154,7 @@ class ChangeFeed final : public Feature {
     Replay replay{.start_time = Now(), .complete_time = Now()};
     RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
     replay.cursor = cut->pinned().change_cursor;
-    if (replay.cursor.empty()) return Status(ErrorCode::kUnavailable, "the feed is off");
+    if (replay.cursor.empty()) return Status(ErrorCode::kUnavailable, "the cut has no cursor");
     RIDGEWAY_RETURN_IF_ERROR(
         WalkCut(*cut, [&](std::string_view directory, std::string_view name, const Entry& entry) {
           if (std::string path = JoinPath(directory, name); IsInFeed(path))

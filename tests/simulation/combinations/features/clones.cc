@@ -1,5 +1,6 @@
 #include "base/path.h"
 #include "simulation/combinations/feature.h"
+#include "simulation/combinations/models/call_log.h"
 #include "simulation/combinations/models/object_store.h"
 #include "simulation/combinations/path_generator.h"
 #include "simulation/combinations/procedures.h"
@@ -9,6 +10,11 @@ namespace {
 
 constexpr size_t kMaxEntryCount = 400;
 
+size_t CountStagingComponents(std::string_view path) {
+  const size_t index = path.find(kStagingComponent);
+  return index == std::string_view::npos ? 0 : 1 + CountStagingComponents(path.substr(index + 1));
+}
+
 // Clones trees and shares single files, disturbs both, and sweeps. The other workloads then remove,
 // rename, trash and restore the sources and the copies.
 class Clones final : public Feature {
@@ -17,7 +23,9 @@ class Clones final : public Feature {
 
   void StartObserving() override {
     store_ = &world_.GetModel<ObjectStore>();
+    calls_ = &world_.GetModel<CallLog>();
     world_.observer().shard_changed.Subscribe(this, &Clones::CheckMarksAreKept);
+    world_.observer().shard_changed.Subscribe(this, &Clones::CheckPublishedFiles);
   }
 
   void PrepareCluster(Actor& /*actor*/) override { ScheduleSweep(); }
@@ -72,7 +80,7 @@ class Clones final : public Feature {
         RunCall(actor, {"clone", source, destination}, [&](AsyncClient& client, const auto& done) {
           client.CloneTree(source, destination, done);
         });
-    if (clone.status.ok()) CheckPublishedFiles(clone);
+    if (clone.status.ok()) RIDGEWAY_COVER("combination.tree_cloned");
     UnsealTree(world_, actor, source);
     if (!random_.GenerateBool(0.6)) return;
     world_.clients().RemoveTree(random_.GenerateBool(0.7) ? source : destination,
@@ -93,17 +101,28 @@ class Clones final : public Feature {
     world_.clients().Delete(path);
   }
 
-  void CheckPublishedFiles(const CallRecord& clone) {
-    RIDGEWAY_COVER("combination.tree_cloned");
-    if (last_recovery_time_ >= clone.start_time) return;
-    world_.observer().VisitEntries([&](const ShardView&, EntryId id, const EntryView& entry) {
+  // The other workloads rename and restore any path, and so does ShareFile. A clone's own rename is
+  // no call of theirs.
+  void CheckPublishedFiles(const ShardView& before, const ShardView& after) {
+    for (const auto& [id, entry] : after.entries) {
       const ObjectStore::OrphanedCopy* copy = store_->FindOrphanedCopy(id);
-      if (copy != nullptr && copy->time >= clone.start_time &&
-          entry.path == clone.destination + copy->relative_path) {
-        world_.Fail("the clone has published {}, whose source had lost an object before the copy",
-                    entry.path);
+      if (copy == nullptr || !copy->lacks_source) continue;
+      const std::string former_path = std::exchange(orphan_paths_[id], entry.path);
+      // After a recovery, the source may have the object again.
+      if (CountStagingComponents(entry.path) >= CountStagingComponents(former_path) ||
+          last_recovery_time_ >= copy->time) {
+        continue;
       }
-    });
+      const auto is_cause = [&](const CallRecord& call) {
+        return call.operation == "restore_trash" ||
+               (call.operation == "rename" &&
+                call.path.find(kStagingComponent) != std::string::npos &&
+                HasPathPrefix(entry.path, call.destination));
+      };
+      if (calls_->HasPossibleCause(before.GetEarliestDecisionTime(Now()), is_cause)) continue;
+      world_.Fail("a clone has published {}, whose source had lost an object before the copy",
+                  entry.path);
+    }
   }
 
   // The manual's steps for a program. The mark can overtake a prepared rename.
@@ -187,6 +206,8 @@ class Clones final : public Feature {
   PathGenerator paths_{world_};
   const Duration max_sweep_interval_ = Choose<Duration>({300ms, 2s});
   ObjectStore* store_ = nullptr;
+  CallLog* calls_ = nullptr;
+  std::map<EntryId, std::string> orphan_paths_;
   std::set<EntryId> marked_ids_;
   TimePoint last_recovery_time_;
   int staged_count_ = 0;

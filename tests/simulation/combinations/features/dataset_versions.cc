@@ -171,11 +171,14 @@ class DatasetVersions final : public Feature {
       return;
     }
     // Such an import commits and merges in one step, so the partitions look unchanged.
+    std::set<EntryId> merged_ids;
     for (const auto& [id, view] : before.intents) {
-      if (view.intent.staged().merges_into_parent() && !after.intents.contains(id)) return;
+      if (!view.intent.staged().merges_into_parent() || after.intents.contains(id)) continue;
+      for (const auto& [entry_id, entry] : view.incoming_entries) merged_ids.insert(entry_id);
     }
     const auto check_entries = [&](const ShardView& shard, const ShardView& other) {
       for (const auto& [id, entry] : shard.entries) {
+        if (merged_ids.contains(id) && !before.entries.contains(id)) continue;
         const auto found = other.entries.find(id);
         if ((found == other.entries.end() || found->second.path != entry.path ||
              found->second.size != entry.size) &&

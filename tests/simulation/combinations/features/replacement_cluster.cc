@@ -5,40 +5,64 @@
 #include "simulation/combinations/feature.h"
 #include "simulation/combinations/models/garbage_settings.h"
 #include "simulation/combinations/models/object_store.h"
+#include "simulation/combinations/replacement_operator.h"
 
 namespace ridgeway::simulation {
 namespace {
 
+constexpr int kEmptyClusterCount = 2;
+
 // Restores a final backup into a new cluster, which must then have the same entries, trash and
 // quotas. After users have moved entries there, a repeated restore must give no object a second
 // owner.
-// An older backup must be refused if an object of its files was freed.
+// An older backup must be refused if an object of its files was freed. The restored cluster and
+// further empty ones get the random commands of ReplacementOperator.
 class ReplacementCluster final : public Feature {
  public:
   using Feature::Feature;
 
   void RunActivePhase(Actor& actor) override {
-    while (WaitForNextAction(actor, 3s)) {
-      const OldBackup backup{world_.CreateFileName(), Now()};
-      if (world_.RunCommand(actor, "backup " + backup.file_name).has_succeeded())
-        old_backups_.push_back(backup);
-    }
+    while (WaitForNextAction(actor, 3s)) TakeBackup(actor);
   }
 
   void CheckFinalState(Actor& actor) override {
-    if (!old_backups_.empty() && random_.GenerateBool(0.6)) RestoreOldBackups(actor);
-    const std::string file_name = world_.CreateFileName();
+    if (!backups_.empty() && random_.GenerateBool(0.6)) RestoreOldBackups(actor);
     const std::multiset<std::string> expected = DescribeNamespace(world_.observer());
-    const CommandRecord backup = world_.RunCommand(actor, "backup " + file_name);
+    const CommandRecord backup = TakeBackup(actor);
     if (!backup.has_succeeded()) return world_.Fail("the final backup failed: {}", backup.errors);
     // A tree may just have expired.
-    if (expected != DescribeNamespace(world_.observer()) ||
-        !world_.observer().FindSharedObjects().empty())
-      return;
+    if (expected == DescribeNamespace(world_.observer()) &&
+        world_.observer().FindSharedObjects().empty())
+      RestoreFinalBackup(actor, expected);
+    for (int count = 0; count < kEmptyClusterCount; ++count) OperateEmptyCluster(actor);
+  }
 
+ private:
+  CommandRecord TakeBackup(Actor& actor) {
+    SourceBackup backup{world_.CreateFileName(), Now()};
+    CommandRecord command = world_.RunCommand(actor, "backup " + backup.file_name);
+    if (!command.has_succeeded()) return command;
+    backup.paths = {"/"};
+    world_.observer().VisitEntries([&](const ShardView&, EntryId, const EntryView& entry) {
+      if (entry.is_directory && !IsTrashPath(entry.path)) backup.paths.push_back(entry.path);
+    });
+    backup.freed_objects = world_.GetModel<ObjectStore>().ListFreedObjects();
+    backups_.push_back(std::move(backup));
+    return command;
+  }
+
+  void OperateEmptyCluster(Actor& actor) {
     SimulatedCluster& cluster = world_.AddCluster();
     actor.Sleep(3s);
-    std::string command = "restore --merge --threads 1 " + file_name;
+    ReplacementOperator(world_, cluster, backups_, /*has_restored_last_backup=*/false)
+        .RunRandomCommands(actor);
+    StopCluster(cluster);
+  }
+
+  void RestoreFinalBackup(Actor& actor, const std::multiset<std::string>& expected) {
+    SimulatedCluster& cluster = world_.AddCluster();
+    actor.Sleep(3s);
+    std::string command = "restore --merge --threads 1 " + backups_.back().file_name;
     const auto should_kill = random_.GenerateBool(0.4)
                                  ? world_.CreateTimeout(random_.GenerateDuration({}, 200ms))
                                  : nullptr;
@@ -56,21 +80,17 @@ class ReplacementCluster final : public Feature {
     observer.PollReplicas();
     for (const auto& [object, paths] : observer.FindSharedObjects())
       world_.Fail("a repeated restore gave object {} the owners {}", object, paths);
+    ReplacementOperator(world_, cluster, backups_, /*has_restored_last_backup=*/true)
+        .RunRandomCommands(actor);
     StopCluster(cluster);
   }
-
- private:
-  struct OldBackup {
-    std::string file_name;
-    TimePoint start_time;
-  };
 
   // A new cluster cannot know of settings that changed after the backup.
   void RestoreOldBackups(Actor& actor) {
     SimulatedCluster& cluster = world_.AddCluster();
     StateObserver observer(world_.simulator(), cluster);
     actor.Sleep(3s);
-    for (const OldBackup& backup : old_backups_) {
+    for (const SourceBackup& backup : backups_) {
       const auto settings =
           world_.GetModel<GarbageSettingsModel>().GetPossibilities(backup.start_time, Now());
       if (settings.may_be_disabled || settings.min_delay != settings.max_delay) continue;
@@ -141,7 +161,7 @@ class ReplacementCluster final : public Feature {
     if (!command.empty()) world_.RunCommand(actor, command, nullptr, &cluster);
   }
 
-  std::vector<OldBackup> old_backups_;
+  std::vector<SourceBackup> backups_;
 };
 
 const FeatureRegistration<ReplacementCluster> kRegistration("replacement_cluster", 0.25);

@@ -1,5 +1,9 @@
 #include "simulation/combinations/models/garbage_settings.h"
 
+#include <ranges>
+
+#include "base/path.h"
+
 namespace ridgeway::simulation {
 
 void GarbageSettingsModel::Possibilities::Include(const Possibilities& other) {
@@ -33,11 +37,19 @@ void GarbageSettingsModel::RecordCommand(bool is_start, const CommandRecord& com
   history_.emplace_back(world_.Now(), settings);
 }
 
-// The report warns of this case: every shard was recovered.
+// The report warns of this case: every shard was recovered, except new ones without settings.
 void GarbageSettingsModel::RecordLostSettings(const ShardView& /*before*/,
                                               const ShardView& /*after*/) {
-  if (std::ranges::all_of(world_.observer().shards(),
-                          [](const auto& item) { return item.second.is_offline(); })) {
+  const auto is_in_trash = [](const pb::Partition& partition) {
+    return IsTrashPath(partition.route().prefix());
+  };
+  const auto shards = world_.observer().shards() | std::views::values;
+  const auto may_lack_settings = [&](const ShardView& shard) {
+    return shard.is_offline() || (shard.garbage.settings().version() == 0 &&
+                                  std::ranges::all_of(shard.partitions, is_in_trash));
+  };
+  if (std::ranges::any_of(shards, &ShardView::is_offline) &&
+      std::ranges::all_of(shards, may_lack_settings)) {
     history_.emplace_back(world_.Now(), GetPossibilities({}, world_.Now()));
   }
 }

@@ -20,13 +20,15 @@ class ObjectStore {
     std::map<ShardId, TimePoint> owners;
     bool is_freed = false;
     bool was_shared = false;
-    bool has_orphaned_copy = false;  // Nothing is promised for it then, and no signal names it.
+    bool has_orphaned_copy = false;
   };
 
-  // A staged file that was created after all marked files had lost one of its objects.
+  // A staged file that was created after all marked files had lost its `objects`, or a later marked
+  // copy of such a file. It does not count as their owner.
   struct OrphanedCopy {
     TimePoint time;
-    std::string relative_path;  // Below its staging directory, from the separator on.
+    std::set<ObjectId> objects;
+    bool lacks_source = false;  // Not even another orphaned copy had one of them.
   };
 
   explicit ObjectStore(World& world);
@@ -48,8 +50,10 @@ class ObjectStore {
   Signal<ObjectId, CallRecord> object_delivered;
 
  private:
+  bool IsOwner(EntryId id, const EntryView& entry, ObjectId object) const;
+  std::vector<ObjectId> ListServedObjects(const ShardView& shard) const;
   void RecordSharedFiles(const ShardView& after);
-  bool HasOtherMarkedOwner(ObjectId object, EntryId copy_id) const;
+  bool HasOtherMarkedFile(ObjectId object, EntryId copy_id, bool counts_orphans) const;
   void UpdateOwners(const ShardView& before, const ShardView& after);
   void FreeDeliveredObjects(const CallRecord& call);
 

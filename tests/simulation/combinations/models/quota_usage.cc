@@ -33,6 +33,24 @@ bool MayEnter(const ShardView& shard, std::string_view path, std::string_view qu
   });
 }
 
+// True if a committed rename has put a partition below the quota, and `owner` has yet to resolve
+// it.
+bool HasUnrecordedPartition(const StateObserver& observer, const ShardView& owner,
+                            std::string_view quota_path) {
+  const auto has_partition_below = [&](std::string_view path) {
+    return std::ranges::any_of(observer.shards(), [&](const auto& item) {
+      return std::ranges::any_of(item.second.partitions, [&](const pb::Partition& partition) {
+        return HasPathPrefix(partition.route().prefix(), path);
+      });
+    });
+  };
+  return std::ranges::any_of(owner.intents, [&](const auto& item) {
+    const std::string& destination = item.second.intent.destination().path();
+    return IsBelowQuota(destination, quota_path) && observer.IsCommitted(owner.id, item.second) &&
+           has_partition_below(destination);
+  });
+}
+
 }  // namespace
 
 QuotaUsageModel::QuotaUsageModel(World& world) : world_(world) {
@@ -54,15 +72,20 @@ void QuotaUsageModel::SamplePeriodically() {
 void QuotaUsageModel::SampleQuotas() {
   const StateObserver& observer = world_.observer();
   std::map<std::string, QuotaSample> quotas;
+  std::set<std::string> counted_paths;  // A read may sum their usage before they get limits.
   for (const auto& [id, shard] : observer.shards()) {
     const auto add_quota = [&,
                             is_serving = observer.IsServing(id)](const pb::Partition& partition) {
       QuotaSample sample = DescribeQuota(partition);
       const std::string& path = partition.route().prefix();
+      if (partition.has_quota() && !IsTrashPath(path)) {
+        counted_paths.insert(path);
+        histories_.try_emplace(path);
+      }
       if (sample.directory == 0 || IsTrashPath(path) || quotas[path].is_owner_serving) return;
       sample.is_owner_serving = is_serving;
+      if (HasUnrecordedPartition(observer, shard, path)) sample.is_one_exact_partition = false;
       quotas[path] = sample;
-      histories_.try_emplace(path);
     };
     std::ranges::for_each(shard.partitions, add_quota);
     for (const auto& [intent_id, intent] : shard.intents) {
@@ -76,7 +99,15 @@ void QuotaUsageModel::SampleQuotas() {
     const QuotaSample previous = history.samples.back().second;
     if (sample.directory != previous.directory || sample.is_one_exact_partition)
       history.polled_since = world_.Now();
-    if (sample.directory != 0) CountUsage(path, history, sample);
+    if (sample.directory != 0) {
+      CountUsage(path, history, sample);
+    } else if (counted_paths.contains(path)) {
+      History unused_history;
+      QuotaSample counted;
+      CountUsage(path, unused_history, counted);
+      sample.min_usage = counted.min_usage;
+      sample.max_usage = counted.max_usage;
+    }
     AddSample(history, sample);
   }
 }

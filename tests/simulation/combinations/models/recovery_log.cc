@@ -38,6 +38,8 @@ void RecoveryLog::RecordReport(const CommandRecord& command) {
                                .GetWallTimeNs());
   for (const nlohmann::json& shard : report.at("recovered_shards")) {
     RecoveryRecord::ReportedShard& reported = current_.reported_shards[shard.at("id")];
+    reported.run_start_time = command.start_time;
+    reported.run_end_time = world_.Now();
     reported.last_write_time =
         world_.Now() - wall_time + shard.at("last_write_time_us").get<int64_t>() * 1us;
     for (const nlohmann::json& path : shard.at("directories"))

@@ -11,6 +11,8 @@ namespace ridgeway::simulation {
 // One recovery: what was lost, and all that the runs of `admin recover-shard` have printed.
 struct RecoveryRecord {
   struct ReportedShard {
+    TimePoint run_start_time;  // Of the last run that has reported the shard.
+    TimePoint run_end_time;
     TimePoint last_write_time;
     std::set<std::string> directories;
     bool has_trash = false;

@@ -1,0 +1,463 @@
+# Journal
+
+Each entry records a problem, how it was found, every option that was tried with its numbers, and the wrong guesses. An entry describes
+the code of its time; [the manual](../README.md#documentation) describes today's. Reviews and labels are a model's.
+
+## Design decisions and measurements
+
+- [AES-GCM from Intel's IPsec-MB](design/aead-library.md)
+- [Optional attributes as one block](design/attribute-block.md)
+- [The priority of background work](design/background-priority.md)
+- [A backup in parts](design/backup-in-parts.md)
+- [Backup, restore and check](design/backup.md)
+- [Balancer](design/balancer.md)
+- [The baseline](design/baseline.md)
+- [Batching follows the number of senders, not the rate](design/batching-by-senders.md)
+- [Batching and pinning](design/batching.md)
+- [The cost of the load generator](design/benchmark-generator.md)
+- [The benchmark's namespace and its checks](design/benchmark-namespace.md)
+- [Bulk loading, and the costs of the other features](design/bulk-load.md)
+- [The bytes that a load and a write send to the disks](design/bytes-written.md)
+- [The C interface](design/c-interface.md)
+- [Flow control for calls between nodes](design/calls-between-nodes.md)
+- [The change feed](design/change-feed.md)
+- [The start of a checkpoint](design/checkpoint-start.md)
+- [The time of CI](design/ci-time.md)
+- [The cost of a cold client](design/client-cache-misses.md)
+- [The client's CPU: 0.2 µs less, and what did not help](design/client-cpu.md)
+- [The client's defences stay, and its CPU is mostly the kernel's](design/client-defences.md)
+- [Flow control stated by the server](design/client-flow-control.md)
+- [Retries, backoff and outages in the client](design/client-retries.md)
+- [How a client learns routes](design/client-routing.md)
+- [The client's CPU cost and latency](design/client-speed.md)
+- [Slow clients must not move leaders](design/clients-move-no-leader.md)
+- [Clones, and the sweep of shared locations](design/clones.md)
+- [The stored cluster map costs its changes](design/cluster-map-log.md)
+- [The cluster map and its distribution](design/cluster-map.md)
+- [The cluster's time](design/cluster-time.md)
+- [A cold client of a large cluster loads few bytes](design/cold-clients.md)
+- [One generator for all features and operator commands](design/combination-generator.md)
+- [Link-time and profile-guided optimization](design/compiler-optimization.md)
+- [Nodes that share a core](design/core-sharing.md)
+- [The cost of the bug fixes since 95d95ac](design/cost-of-bug-fixes.md)
+- [The cost of the safety fixes after 0.2.0](design/cost-of-safety-fixes.md)
+- [CPU for each operation of `peak`](design/cpu-per-operation.md)
+- [Other credentials bypass a flood in the kernel](design/credential-fairness.md)
+- [A running client takes renewed credentials](design/credential-renewal.md)
+- [Dashboard and latency metrics](design/dashboard.md)
+- [Authenticating datagrams](design/datagram-security.md)
+- [Datagram size and reply amplification](design/datagram-size-and-amplification.md)
+- [Design review](design/design-review.md)
+- [The latency of a transaction on a fragmented directory](design/directory-transaction-latency.md)
+- [The bound on disk use](design/disk-use-bound.md)
+- [Divided, resumable and sorted listings](design/divided-listings.md)
+- [Judging a window against a bare echo](design/echo-round-trip.md)
+- [Entry tree: page format, allocator and lookup cost](design/entry-tree.md)
+- [The event loop and peer connections](design/event-loop.md)
+- [Black-box fault test](design/fault-tests.md)
+- [The cluster feature version](design/feature-version.md)
+- [File contents in the fsspec file system](design/file-contents.md)
+- [Direct I/O and the page cache](design/file-io.md)
+- [`find --server` and `du`](design/filtered-scans.md)
+- [An upgrade keeps the former client library](design/former-client-library.md)
+- [Four billion entries at 3.2 million operations a second](design/four-billion-entries.md)
+- [The garbage queue](design/garbage-queue.md)
+- [Hosts within a failure domain](design/hosts-in-failure-domains.md)
+- [The split of a hot directory](design/hot-directory-split.md)
+- [The start of a hot read, and one node's queue in a nearly full cluster](design/hot-read-start.md)
+- [Hot reads](design/hot-reads.md)
+- [A loaded, pinned core does not halt](design/idle-spinning.md)
+- [`import --mirror`, and updates that free no location of their input](design/import-mirror.md)
+- [Import](design/import.md)
+- [The I/O thread works only under load, and takes no decision](design/io-thread.md)
+- [epoll against io_uring](design/io-uring.md)
+- [Isolation between shards](design/isolation.md)
+- [The request path on separate machines](design/layout-on-separate-machines.md)
+- [Starting and stopping nodes from the command line](design/local-cluster.md)
+- [Packing the log, pacing snapshots, and the cost of a commit](design/log-packing.md)
+- [Recovery from a lost majority](design/lost-majority.md)
+- [`peak` with two threads a node: the rate at 200M entries](design/main-job.md)
+- [One memory account](design/memory-account.md)
+- [What bounds each use of a node's memory](design/memory-bounds.md)
+- [Staging, garbage and forwarding in a migration](design/migration.md)
+- [The mount's speed](design/mount-speed.md)
+- [The mount](design/mount.md)
+- [What separates a node from the bare echo](design/node-cpu.md)
+- [Faults of one node: the workload, and what it found](design/node-faults.md)
+- [Old disks](design/old-disks.md)
+- [One-host measurements of the new request path](design/one-host-measurements.md)
+- [Retry storms](design/overload.md)
+- [What made `peak` miss its windows at 200M entries](design/peak-stalls.md)
+- [A peer's messages leave as one bundle of datagrams](design/peer-bundles.md)
+- [Placement](design/placement.md)
+- [One planner](design/planner.md)
+- [Directories that are renamed to another shard](design/published-directories.md)
+- [Quotas](design/quotas.md)
+- [Raft failover](design/raft-failover.md)
+- [Read confirmation](design/read-confirmation.md)
+- [Reads without the leader](design/reads-without-leader.md)
+- [The share of receiving, and overloads of half as much again](design/receive-share.md)
+- [The first whole run of the release check](design/release-check.md)
+- [The known losses that remain, and why](design/remaining-losses.md)
+- [The next request path: two threads a node, without forwarding](design/request-path-choice.md)
+- [Memory and disk limits](design/resource-limits.md)
+- [The retry table and its watermark](design/retry-table.md)
+- [The roofline of `peak`, and the distance to it](design/roofline.md)
+- [Runs of 0.1.0 on many hosts](design/runs-on-many-hosts.md)
+- [Runs on one host, up to 0d4e733](design/runs-on-one-host.md)
+- [What a bulk load and 100,000 routes cost the control plane](design/scale-of-the-control-plane.md)
+- [Scaling on real machines](design/scaling.md)
+- [Scans on the shards](design/scans-on-the-shards.md)
+- [One scheduler](design/scheduler.md)
+- [Sealed trees](design/seals.md)
+- [When the controller adds shards](design/shard-growth.md)
+- [The cost of lookups, writes and a bulk load in a shard's state](design/shard-state-speed.md)
+- [The shared log](design/shared-log.md)
+- [Whole-cluster simulation](design/simulation.md)
+- [How many undone fixes the random simulation finds](design/simulator-acceptance.md)
+- [The simulator's environment](design/simulator-environment.md)
+- [A bound for every message and log entry](design/size-bounds.md)
+- [Reads avoid slow nodes](design/slow-nodes.md)
+- [Two copies of each small file](design/small-files.md)
+- [Snapshot transfers, the device lock, and other limits of a shared disk](design/snapshot-transfer.md)
+- [Staging entries](design/staging-entries.md)
+- [The garbage queue starts only when that is safe](design/start-of-the-garbage-queue.md)
+- [Quotas, the trash, garbage and recovery at 88M entries](design/storage-operations-at-scale.md)
+- [Reading client connections from a job](design/stream-reads.md)
+- [The threaded code under ThreadSanitizer](design/thread-sanitizer.md)
+- [One two-phase commit for renames, removals, migrations and cuts](design/transactions.md)
+- [A transfer's window shrinks only for its own queue](design/transfer-window.md)
+- [The trash](design/trash.md)
+- [Unhealthy hosts](design/unhealthy-hosts.md)
+- [Upgrade tests with the real previous release](design/upgrade-tests.md)
+- [Rolling from 0.2.0: the version gate, the hold and the client's version](design/version-gate.md)
+- [Versions and ids that name one file](design/versions-and-ids.md)
+- [Worker processes](design/worker-processes.md)
+- [Admission at the log's entrance](design/write-admission.md)
+- [Batching of proposals and appends](design/write-batching.md)
+- [One deadline for each write](design/write-deadline.md)
+
+## Bugs and reviews
+
+- [An interrupted call went on during a later one](bugs/abandoned-calls.md)
+- [An interrupted write was first sent during a later call](bugs/abandoned-frames.md)
+- [`admin migrate` misled the operator](bugs/admin-migrate-misleads.md)
+- [The checker of allowances ignored the interval between two checks](bugs/allowance-checker-ignores-the-check-interval.md)
+- [What the runtime and the log assume of Linux and the libraries](bugs/assumptions.md)
+- [An `AsyncClient` refused all calls after its loop closed with a pending one](bugs/async-client-closed-loop.md)
+- [Ctrl-C made asyncio operations hang](bugs/asyncio-lost-outcomes.md)
+- [The test of the authority's rotation failed now and then](bugs/authority-rotation-test.md)
+- [Backlogs of outages and overloads](bugs/backlogs.md)
+- [A backup silently lacked an acknowledged revocation](bugs/backup-lacks-revocation.md)
+- [A backup waited for a replica that was cut off from its leader](bugs/backup-waits-for-cut-off-replica.md)
+- [A long backup fails while the trash is full (open)](bugs/backup-with-full-trash.md)
+- [The balancer forgot its cooldowns](bugs/balancer-forgets-cooldowns.md)
+- [The benchmark missed the leader changes of a fault](bugs/benchmark-misses-leader-changes.md)
+- [Rename boundaries of release 0.1.0](bugs/boundaries-after-upgrade.md)
+- [New boundaries starved the migration of their parent](bugs/boundaries-cancel-migrations.md)
+- [One broken link froze a node's map, and hid a shard from `status`](bugs/broken-link-freezes-map.md)
+- [Calls crossed between a fork and the intact shards](bugs/calls-cross-between-histories.md)
+- [Calls waited for a backlog, or expired unsent](bugs/calls-wait-for-backlog.md)
+- [A follower never caught up after a canceled snapshot transfer](bugs/canceled-snapshot-transfer.md)
+- [A changed garbage delay did not apply to the backlog](bugs/changed-garbage-delay.md)
+- [`admin check` crashed on a late reply](bugs/check-crashes-on-late-reply.md)
+- [`admin check` passed a diverged replica](bugs/check-passes-diverged-replica.md)
+- [`admin check` passed a replica that `status` reported as diverged](bugs/check-passes-diverged-witness.md)
+- [The checkpoint example hung or leaked when one process was killed](bugs/checkpoint-example-crashes.md)
+- [The client library aborted its application](bugs/client-aborts-application.md)
+- [A `ClientContext` kept old credentials, and could not start again](bugs/client-context-state.md)
+- [A client with intact seeds reached a fork](bugs/client-reaches-a-fork.md)
+- [A read-only client stopped the cluster, or exhausted its memory](bugs/client-stops-nodes.md)
+- [A client used another cluster with the same credentials](bugs/client-uses-another-cluster.md)
+- [A client waited for a shard or node that its request did not need](bugs/client-waits-for-unrelated-shard.md)
+- [Clients stayed on TCP after a short UDP outage](bugs/clients-stay-on-tcp.md)
+- [The collapse of `peak` on many machines](bugs/collapse.md)
+- [The example collector leaked the objects of an fsspec store](bugs/collector-example-layout.md)
+- [The example collector retried without a delay](bugs/collector-example-spins.md)
+- [Commands destroyed or confused the operator's files](bugs/commands-destroy-files.md)
+- [Commands and procedures exited with 0 without doing their work](bugs/commands-report-false-success.md)
+- [Many concurrent batches of one client timed out](bugs/concurrent-batches-time-out.md)
+- [Concurrent restores shared a location](bugs/concurrent-restores-share-locations.md)
+- [A recovered controller crashed nodes and reused ids](bugs/controller-recovery-crash-and-ids.md)
+- [A node with a copied address had a running node removed](bugs/copied-address.md)
+- [File copies verified each other](bugs/copies-verify-each-other.md)
+- [A restored copy reused a forgotten term](bugs/copy-reuses-term.md)
+- [A cursor of a lost history skipped or repeated changes](bugs/cursor-of-a-lost-history.md)
+- [A node without the controller split directories after `admin balancer off`](bugs/cut-off-node-ignores-balancer-off.md)
+- [Damage at rest stayed unrepaired](bugs/damage-at-rest-stays-unrepaired.md)
+- [A damaged snapshot blocked every election](bugs/damaged-snapshot-election.md)
+- [The dashboard's history misled the operator](bugs/dashboard-events.md)
+- [The dashboard highlighted unrelated tiles, and kept an old tooltip](bugs/dashboard-selection.md)
+- [A revoked administrator kept the dashboard](bugs/dashboard-token-survives-revocation.md)
+- [Calls that waited for a paused shard blocked a client's calls to a healthy one](bugs/dependent-calls-block-others.md)
+- [A drain deleted replicas that nothing had replaced](bugs/drain-drops-voters.md)
+- [A drain made a backup fail](bugs/drain-fails-backup.md)
+- [`admin drain` trusted the status of a cut-off node](bugs/drain-stale-status.md)
+- [A moved node and its original both voted](bugs/duplicate-node.md)
+- [Entries used up the space that is kept for elections](bugs/election-reserve.md)
+- [A leader without time bounds reported an empty garbage queue](bugs/empty-garbage-batch-without-clock.md)
+- [Two stalls of the event loop: route changes and the text log](bugs/event-loop-stalls.md)
+- [A node with an expired certificate kept its leaderships](bugs/expired-leader.md)
+- [The output of a failed `export` looked complete](bugs/failed-export-looks-complete.md)
+- [Each failed join stayed in the cluster map](bugs/failed-joins-accumulate.md)
+- [A restart trusted a batch whose sync had failed](bugs/failed-sync.md)
+- [An rmdir that had to fail locked its directory](bugs/failing-rmdir-locks.md)
+- [Two failed combination seeds were errors of their checkers](bugs/false-alarms-of-two-combination-checkers.md)
+- [Three hosts with 32 nodes always had the warning of a shared failure domain](bugs/false-domain-warning.md)
+- [The fence of a paused restore](bugs/fence-of-a-paused-restore.md)
+- [A client's first create on a full disk waited for its timeout](bugs/first-create-on-full-disk.md)
+- [Followers refused reads after a membership change](bugs/followers-refuse-reads-after-a-membership-change.md)
+- [A node deleted the temporary files of other programs](bugs/foreign-files.md)
+- [A fork damaged the intact nodes](bugs/fork-damages-intact-nodes.md)
+- [A child with its parent's process id kept the parent's identity](bugs/fork-detection.md)
+- [A fork's node received replicas of intact shards](bugs/fork-receives-replicas.md)
+- [A forked child reported every path as missing](bugs/forked-child-loses-credentials.md)
+- [Two threads of a forked child each opened a connection](bugs/forked-child-opens-twice.md)
+- [Former voters resumed from their copies](bugs/former-voters-resume.md)
+- [Two bugs of other features that the combinations with clones found](bugs/found-by-combinations-with-clones.md)
+- [An append to an uncommitted file failed in the middle of the commit](bugs/fsspec-append-in-transaction.md)
+- [A text file had no byte order mark, or two](bugs/fsspec-byte-order-mark.md)
+- [An append through a cache replaced the file](bugs/fsspec-cache-append.md)
+- [A cache's `open` with compression stored nothing](bugs/fsspec-cache-compression.md)
+- [Failed writes through a cache dropped other writes, or were published](bugs/fsspec-cache-local-files.md)
+- [Writes through a cache were dropped, or started from a stale copy](bugs/fsspec-cache-shared-copy.md)
+- [The block of a chained zip URL succeeded without an archive](bugs/fsspec-chained-zip-url.md)
+- [A `close` from an owner's `__del__` stored nothing, or hung](bugs/fsspec-close-from-owner-finalizer.md)
+- [A delegated `TextIOWrapper.__exit__` published a failed block](bugs/fsspec-delegated-exit.md)
+- [A deliberate `ParquetWriter.close` discarded its file](bugs/fsspec-deliberate-library-close.md)
+- [An exclusive upload overwrote another writer's file](bugs/fsspec-exclusive-upload.md)
+- [A process with an open writer of an S3 store never exited](bugs/fsspec-exit-hangs.md)
+- [A writer ignored what the callbacks of an `ExitStack` did](bugs/fsspec-exit-stack-exception.md)
+- [A forked child corrupted the object that its parent was writing](bugs/fsspec-forked-writer.md)
+- [Each unpickled file system leaked a client](bugs/fsspec-instance-cache.md)
+- [An interrupted close deleted the object of a live file](bugs/fsspec-interrupted-close.md)
+- [A missing object counted as a missing path](bugs/fsspec-missing-object.md)
+- [`mv` in a transaction published an empty directory](bugs/fsspec-mv-in-transaction.md)
+- [`mv` of a pattern with `**` moved entries and then failed](bugs/fsspec-mv-recursive-pattern.md)
+- [mv with trailing slashes nested a directory](bugs/fsspec-mv-trailing-slash.md)
+- [A nested `end_transaction` committed the outer block](bugs/fsspec-nested-end-transaction.md)
+- [A cache served a partial download as the whole file](bugs/fsspec-partial-download.md)
+- [glob, find and walk returned part of a tree](bugs/fsspec-partial-scans.md)
+- [An unpickled file system wrote to another cluster](bugs/fsspec-pickle-loses-cluster.md)
+- [A pickled reader changed its version](bugs/fsspec-pickled-reader.md)
+- [A transaction dropped the compressed file of a pool's thread](bugs/fsspec-pool-compressor.md)
+- [A prefetching reader returned bytes of other offsets](bugs/fsspec-prefetch-offsets.md)
+- [`pyarrow.fs.copy_files` succeeded and stored nothing](bugs/fsspec-pyarrow-copy-files.md)
+- [A relative file URL followed the working directory](bugs/fsspec-relative-store.md)
+- [A recursive `rm` of a pattern moved only empty directories to the trash](bugs/fsspec-rm-bypasses-trash.md)
+- [fsspec's rm deleted files that it was not given](bugs/fsspec-rm-patterns.md)
+- [Threads that shared a writer left an unreadable file](bugs/fsspec-shared-writer.md)
+- [A stale unclosed fsspec writer replaced newer data](bugs/fsspec-stale-writers.md)
+- [The object store misused some file systems](bugs/fsspec-store-file-systems.md)
+- [`to_json` raised `TypeError`](bugs/fsspec-to-json.md)
+- [A transaction stored a file whose wrapper still buffered data](bugs/fsspec-transaction-truncates-wrapped-file.md)
+- [Writes vanished in a transaction that never ended](bugs/fsspec-transactions.md)
+- [fsspec lost the files that a program did not close](bugs/fsspec-unclosed-writers.md)
+- [A local object could be acknowledged below an unsynced directory](bugs/fsspec-unsynced-directory.md)
+- [A failed transaction of a wrapping file system published its files](bugs/fsspec-wrapper-transactions.md)
+- [An fsspec writer published from its finalizer](bugs/fsspec-writer-finalizer.md)
+- [Queued locations escape quotas (open for the trash)](bugs/garbage-escapes-quotas.md)
+- [Three more ways to free live data, and messages after a failed send](bugs/garbage-review-fixes.md)
+- [`garbage enable` overtook an acknowledged purge](bugs/garbage-setting-overtook-purge.md)
+- [A migration held writes for an intent that could not end](bugs/holds-with-undecided-renames.md)
+- [A hot dataset leaves a node far above the mean load](bugs/hot-dataset-stays-uneven.md)
+- [Some hot directories were never split](bugs/hot-directory-not-split.md)
+- [Faults of huge pages stalled the event loops](bugs/huge-page-faults.md)
+- [Identical concurrent `set_quota` calls took quadratic time](bugs/identical-quota-changes.md)
+- [Import judges a column by its name](bugs/import-columns.md)
+- [An import could create a file whose data the garbage queue then freed](bugs/import-of-queued-locations.md)
+- [`import --keep-going` omitted the rest of its input](bugs/import-omits-lines.md)
+- [An import into a slow shard timed out while it made progress](bugs/import-starves-its-own-lines.md)
+- [Three inputs made `import --update` damage files silently](bugs/import-update-input.md)
+- [Import input that loses data](bugs/import-validation.md)
+- [Imports, restores and recoveries beside shared files](bugs/imports-beside-shared-files.md)
+- [Imports without the admin role, and the cost of the guard](bugs/imports-without-the-admin-role.md)
+- [Independent check before release 0.3.0](bugs/independent-check-before-0.3.0.md)
+- [Independent check of the promises](bugs/independent-check.md)
+- [A short rename failed with name_too_long](bugs/inflated-nesting.md)
+- [The initial ticket key stayed valid for 9 hours](bugs/initial-ticket-key.md)
+- [A recovery's inventory had no memory bound](bugs/inventory-without-reservation.md)
+- [A node that had not joined suppressed every critical alert](bugs/joining-node-hides-alerts.md)
+- [A recovery of both shards of a migration kept the older copy](bugs/joint-recovery-keeps-older-partition.md)
+- [A recovery on the last host did not restart the retention of the trash](bugs/last-host-purges-recovered-trash.md)
+- [The last host of a cluster trusted a clock that had been outvoted](bugs/last-host-trusts-its-clock.md)
+- [A late copy of a control request undid a later one](bugs/late-control-requests.md)
+- [A timed-out `garbage enable` configured a shard that was added later](bugs/late-garbage-settings-on-a-new-shard.md)
+- [A starved or unreachable leader kept its leadership](bugs/leader-keeps-writes-that-it-cannot-serve.md)
+- [A leader lease gave stale reads](bugs/leader-lease.md)
+- [A listing timed out on a link that drops part of each burst](bugs/listing-on-lossy-link.md)
+- [Listings of a directory that keeps receiving renames](bugs/listings-and-renames.md)
+- [The log took the space of the snapshot that would have freed it](bugs/log-takes-snapshot-space.md)
+- [A quota with a long path failed `restore` and `admin migrate`](bugs/long-paths-fail-restore-and-migrate.md)
+- [Paths that renames make long](bugs/long-paths.md)
+- [lookup_many took one timeout for each 2,048 paths to fail](bugs/lookup-many-late-error.md)
+- [A node without its identity discarded an intact log](bugs/lost-identity.md)
+- [The memory alert did not fire on small nodes](bugs/memory-alert-on-small-nodes.md)
+- [Plain use took nodes above their memory limit](bugs/memory-outside-the-account.md)
+- [A migration waited for its stream to drain](bugs/migration-waits-for-empty-stream.md)
+- [A replica whose state differed kept serving](bugs/mismatched-replica-keeps-serving.md)
+- [A client joined the fragments of two replies](bugs/mixed-replies.md)
+- [Bugs that a review of the mount found](bugs/mount-review.md)
+- [The loss of one host stopped a shard whose replica moved within it](bugs/move-within-domain.md)
+- [Nodes at new addresses never found each other](bugs/moved-nodes.md)
+- [The controller moved shards onto their diverged replicas](bugs/moves-onto-diverged-replicas.md)
+- [`find --name` matched bytes, and three tables escaped names in pipes](bugs/names-in-commands.md)
+- [The exemptions of the combination checkers, narrowed](bugs/narrowed-checker-exemptions.md)
+- [New clients, a job's start and a checkpoint miss P5](bugs/new-clients-miss-isolation.md)
+- [A shard that was added during a recovery hid the loss of the garbage settings](bugs/new-shard-hides-lost-garbage-settings.md)
+- [A shard that was added during a recovery delivered garbage](bugs/new-shard-ignores-recovery-suspension.md)
+- [A recovery refused a shard that could never elect a leader](bugs/new-shard-without-a-first-leader.md)
+- [The change feed gives no cursor after the recovery of an unused shard](bugs/no-cursor-after-recovery-of-an-unused-shard.md)
+- [Small nodes with five replicas become full early (open)](bugs/nodes-become-full-early.md)
+- [One clock, or an outage, expired the trash and the garbage delay early](bugs/one-clock-expired-data.md)
+- [One clock ended the delay of garbage from before the upgrade](bugs/one-clock-expired-upgraded-garbage.md)
+- [One host counted as two clocks](bugs/one-host-counted-as-two-clocks.md)
+- [Permanent boundaries used up the room for temporary ones](bugs/optional-boundaries.md)
+- [Options that existing nodes ignore](bugs/options-for-existing-nodes.md)
+- [A silent coordinator's pin or import blocked healthy shards](bugs/orphaned-intents.md)
+- [Catch-ups, replays and elections took a replica above its memory limit](bugs/outgrown-replica.md)
+- [Overdue lookups got few attempts](bugs/overdue-lookups-get-few-attempts.md)
+- [An overloaded shard raised the lookup p99 of another (open)](bugs/overload-delays-another-shard.md)
+- [In an overload, a write to a moving subtree waits over 500 ms](bugs/overloaded-migration-delay.md)
+- [A tree from a partial backup was removed in 1970](bugs/partial-backup-removal-time.md)
+- [A partial backup lacked acknowledged renames, and did not say so](bugs/partial-backup-renames.md)
+- [Results that looked complete and were not](bugs/partial-results.md)
+- [A shard at its partition limit refused the commands that relieve it](bugs/partition-limit.md)
+- [Damaged memory went unnoticed, and a stop discarded the last copy](bugs/periodic-state-comparison.md)
+- [A shard without a majority filled the shared disk](bugs/pinned-log.md)
+- [Pinned pages made a node count as full](bugs/pinned-pages-fill-the-node.md)
+- [An `AsyncClient` that two event loops shared could hang](bugs/python-async-client-two-loops.md)
+- [Python crashed at exit while daemon threads used the client](bugs/python-exit-crash.md)
+- [A Python scan ended normally after a failed page](bugs/python-scan-after-error.md)
+- [A directory entered a quota whose shard was down](bugs/quota-admits-directories-without-its-shard.md)
+- [`set_quota` returned no limits if its directory migrated](bugs/quota-change-returns-nothing.md)
+- [The quota checker took a quota for exact while a partition entered it](bugs/quota-checker-misses-an-entering-partition.md)
+- [A quota did not follow its usage while its partitions migrated](bugs/quota-lags-during-migrations.md)
+- [A quota was not enforced after a former owner failed](bugs/quota-lapses-with-former-owner.md)
+- [A quota below its limit was not enforced while its shard was down (partly open)](bugs/quota-lapses-without-its-shard.md)
+- [While a quota's shard was down, each other shard got the whole limit](bugs/quota-limit-granted-to-each-shard.md)
+- [`quota ls` omitted a quota whose directory migrated](bugs/quota-listing-misses-migration.md)
+- [quota ls called a stale usage exact](bugs/quota-listing.md)
+- [A quota miscounted moved entries if a shard failed just after their handover](bugs/quota-miscounts-handover.md)
+- [Concurrent renames exceeded an exact quota](bugs/quota-prepared-renames.md)
+- [`get_quota` followed a concurrent rename](bugs/quota-read-follows-rename.md)
+- [One client's `get_quota` calls for a failed shard blocked those of all others](bugs/quota-reads-block-others.md)
+- [Renames within a quota falsified its exact usage](bugs/quota-renames-in-transit.md)
+- [A full quota on the root admitted a restore](bugs/quota-root-and-trash.md)
+- [A restriction outlived its quota, or ended before it](bugs/quota-stale-restrictions.md)
+- [A quota that was set during a shard's outage stayed full](bugs/quota-stays-full-without-a-shard.md)
+- [A quota reported an exact usage that it never had](bugs/quota-sum-of-a-departed-shard.md)
+- [A quota reported an exact usage that never existed, and refused writes below its limit](bugs/quota-sum-of-two-instants.md)
+- [A quota forgot a silent shard's usage at a failover](bugs/quota-usage-after-failover.md)
+- [Readers kept a lost leader for good](bugs/readers-keep-a-lost-leader.md)
+- [Lookups waited for a new leader's first commit](bugs/reads-wait-for-first-commit.md)
+- [A rebuild chose a full disk, and never chose again](bugs/rebuild-destination.md)
+- [A controller that was recovered from a replaced voter never reported](bugs/recovered-controller-never-reports.md)
+- [A recovery that 95d95ac began reissued versions](bugs/recovery-across-upgrade.md)
+- [A recovery applied a write that had failed](bugs/recovery-applies-failed-writes.md)
+- [A restored replica ended its recovery without asking a voter](bugs/recovery-asks-too-few-voters.md)
+- [A recovery freed uncertain data if the feature version rose during it](bugs/recovery-during-the-version-rise.md)
+- [`recover-shard` erased the last copy of entries](bugs/recovery-erases-last-copies.md)
+- [A repeated recovery forgot a shared location after the recovered file had moved](bugs/recovery-forgets-moved-shared-location.md)
+- [A recovery from a replaced replica brought back files without their data](bugs/recovery-from-a-former-voter.md)
+- [`recover-shard` took the list of nodes from one seed](bugs/recovery-from-a-stale-seed.md)
+- [With the queue disabled, a recovery did not name files that share a location](bugs/recovery-hides-shared-locations.md)
+- [A recovery hid what it was unsure of](bugs/recovery-hides-what-it-is-unsure-of.md)
+- [A recovery kept a stale link for one round](bugs/recovery-keeps-a-renamed-link.md)
+- [A recovered shard had old garbage settings and sequences, and queued live locations](bugs/recovery-loses-garbage-state.md)
+- [A recovery purged a tree whose restore it had lost](bugs/recovery-purges-restored-tree.md)
+- [A recovery refused a shard that had just been created](bugs/recovery-refuses-a-new-shard.md)
+- [A recovery issued the version of a lost update again](bugs/recovery-reissues-versions.md)
+- [A recovery's report did not cover old entries that were renamed into the shard](bugs/recovery-report-omits-renamed-entries.md)
+- [A recovery did not report lost writes to the trash](bugs/recovery-report-omits-trash.md)
+- [A recovery brought back a file whose data was freed](bugs/recovery-revives-freed-files.md)
+- [The report of a recovery understated the loss](bugs/recovery-understates-loss.md)
+- [The independent check found no relayed answer](bugs/relay-check-without-evidence.md)
+- [One client's loop of removals purged the trash of all others](bugs/removal-loop-evicts-trash.md)
+- [A removed container counted as a lost host](bugs/removed-container-is-a-lost-host.md)
+- [A shard that a removed node led counted as lost](bugs/removed-node-leads-a-shard.md)
+- [Renames onto one name starved](bugs/renames-onto-one-name.md)
+- [A repeated restore copied a renamed directory](bugs/repeated-restore-duplicates-renamed-files.md)
+- [A repeated restore copied live files into the trash](bugs/repeated-restore-duplicates-trash.md)
+- [A request to a removed replica was never answered](bugs/request-of-a-removed-replica.md)
+- [A node could not restart while another program filled its disk](bugs/restart-on-full-disk.md)
+- [`restore` accepted backups whose data had been freed](bugs/restore-freed-data.md)
+- [A failed `restore` leaked objects](bugs/restore-leaks-objects.md)
+- [A backup with a full trash could not be restored](bugs/restore-of-full-trash.md)
+- [A restore leaked the objects of a file whose path was taken](bugs/restore-onto-another-file-leaks.md)
+- [`restore` mishandled quotas, the trash and a trailing slash](bugs/restore-options.md)
+- [A copy that was restored over the files passed for the original](bugs/restore-over-files.md)
+- [`restore` gave a location two owners](bugs/restore-two-owners.md)
+- [`garbage resume recover-shard` freed live data](bugs/resume-ends-recovery-suspension.md)
+- [A retry table's limit fell below its size](bugs/retry-limit-below-size.md)
+- [Review of changed tests after clones and the change feed](bugs/review-of-changed-tests-after-clones-and-the-feed.md)
+- [Review of changed tests after the work on routes and scans](bugs/review-of-changed-tests-after-routes-and-scans.md)
+- [Review of the last changed tests before 0.3.0](bugs/review-of-changed-tests-before-0.3.0.md)
+- [Review of clones, the sweep and the import guards](bugs/review-of-clones.md)
+- [Review of the repair of damaged files, and of credential renewal](bugs/review-of-disk-repair-fixes.md)
+- [Review of the final fixes before 0.3.0, and of the checks removed since 0.2.0](bugs/review-of-final-fixes-and-removed-checks.md)
+- [Review of the follow-up fixes](bugs/review-of-follow-up-fixes.md)
+- [Review of the fixes for file copies and forks](bugs/review-of-fork-fixes.md)
+- [Review of the fixes to the garbage queue's start and to recoveries](bugs/review-of-garbage-fixes.md)
+- [Review of client histories, the change feed and datagram bundles](bugs/review-of-histories-and-the-feed.md)
+- [Review of the import's checks, feed cursors, overlapped transactions and the mount's staging entries](bugs/review-of-import-cursor-and-transaction-fixes.md)
+- [Independent review of changed tests](bugs/review-of-loosened-tests.md)
+- [Review of mirroring, seals, disk repair and changed tests](bugs/review-of-mirror-seal-and-repair-fixes.md)
+- [Review of the fixes for unclosed writers, quota allowances, options and system calls](bugs/review-of-writer-quota-and-command-fixes.md)
+- [`revoke --serial` accepted mistyped serials, and missed those of former nodes](bugs/revocation-by-serial.md)
+- [`revoke` left the revoked nodes out of its check](bugs/revocation-check-omits-revoked-nodes.md)
+- [A node confirmed a revocation before it had stored it](bugs/revocation-confirmed-before-stored.md)
+- [A revocation just after a crash stopped the cluster](bugs/revocation-ends-majority.md)
+- [A full disk could not store a revocation](bugs/revocation-on-full-disks.md)
+- [`revoke` reported success while nodes still accepted the credentials](bugs/revocation-returns-early.md)
+- [Revocations that no reachable node knows](bugs/revocations-that-nobody-reachable-knows.md)
+- [Nodes that fail authentication](bugs/revoked-nodes.md)
+- [A witnessed rollback went undetected](bugs/rollback-evidence.md)
+- [A quota of the root failed the restore of the trash](bugs/root-quota-fails-restore.md)
+- [The third routine rotation refused recent tickets](bugs/rotations-drop-valid-keys.md)
+- [The manual sent object ids and names through jq](bugs/rounded-object-ids.md)
+- [A page of totals ignored the size of its entries](bugs/scan-pages-ignore-locations.md)
+- [Scans omitted or repeated entries, and reported success](bugs/scans-hide-missed-entries.md)
+- [Send intervals outlasted an overload](bugs/send-intervals-outlast-overload.md)
+- [`status --wait` returned while a follower was far behind](bugs/settled-with-lagging-voter.md)
+- [A silent participant held up transactions that did not need it](bugs/silent-participant.md)
+- [A silent seed or name server failed or blocked calls and restarts](bugs/silent-seeds.md)
+- [A failed commit of simplecache discarded the writes of other threads](bugs/simplecache-commit-captures-writes.md)
+- [With slow disks no split directory could be renamed](bugs/slow-disk-prepares.md)
+- [With syncs of 1.2 s, transactions and forwarding records never ended](bugs/slow-disk-repeats-resolves.md)
+- [A node's first start took minutes without fallocate](bugs/slow-reserve-without-fallocate.md)
+- [With slow syncs, a leader never handed over, and elections repeated](bugs/slow-syncs-block-leader-changes.md)
+- [A cluster with syncs of 300 ms never settled](bugs/slow-syncs-never-settle.md)
+- [With syncs of a second, elections repeated after a restart](bugs/slow-syncs-repeat-elections.md)
+- [Small faults of hosts, commands and fsspec](bugs/small-faults.md)
+- [Small errors of the operator's tools](bugs/small-operator-errors.md)
+- [A snapshot of an earlier incarnation was loaded](bugs/snapshot-of-earlier-incarnation.md)
+- [A cached lookup was older than `max_staleness` allows](bugs/stale-cached-lookups.md)
+- [A failed shard blocked a path that it had just given up](bugs/stale-route-of-a-failed-shard.md)
+- [One node's stale map hid a shard](bugs/stale-shard-count.md)
+- [Leaders resent 4 MiB at each heartbeat to a stalled follower](bugs/stalled-follower-resends.md)
+- [A dead and a starved replica left a shard without a leader](bugs/starved-follower-ends-leadership.md)
+- [`status` came from a removed node's stale map](bugs/status-from-a-stale-map.md)
+- [`status` reported a serving cluster as down](bugs/status-through-cut-off-seed.md)
+- [A stop during a repair, and replaced segments](bugs/stop-during-a-repair-and-replaced-segments.md)
+- [Assumptions that the manuals of Linux and OpenSSL contradict](bugs/system-call-assumptions.md)
+- [The cluster tests used up their port ranges](bugs/test-ports-in-time-wait.md)
+- [A node aborted at a limit on threads](bugs/thread-limit.md)
+- [A trailing slash](bugs/trailing-slash.md)
+- [A tree was purged at exactly 4,096 trash partitions](bugs/trash-partition-limit.md)
+- [The trash was purged with memory to spare](bugs/trash-purged-with-free-memory.md)
+- [A path in the trash below many boundaries took seconds](bugs/trash-redirect-chain.md)
+- [A full trash that cannot free its memory refuses creates (open)](bugs/trash-that-frees-no-memory.md)
+- [One unacknowledged batch stopped a shard's garbage delivery](bugs/unacknowledged-garbage-batch.md)
+- [A write failed at once while its quota's shard had a failover](bugs/unavailable-quota-answer.md)
+- [Clients that started together spread their handshakes unevenly](bugs/uneven-handshakes.md)
+- [Three uses of memory had no reservation](bugs/unreserved-memory.md)
+- [A restart directly after a clock step blocked running clients](bugs/unstored-issue-time.md)
+- [Failures in overloads that were seen once](bugs/untraced-overload-failures.md)
+- [A rollback whose only witness was away](bugs/unwitnessed-rollback.md)
+- [An upgrade on a full disk did not lock out the earlier release](bugs/upgrade-on-full-disk.md)
+- [The upgrade tests timed out on busy cores](bugs/upgrade-tests-on-busy-cores.md)
+- [A vote floor that no log reached](bugs/vote-floor.md)
+- [A shard of few wide files was never split](bugs/wide-files-not-split.md)
+- [Writes found a new leader late](bugs/writes-find-new-leader-late.md)
+- [Restarted nodes reported a wrong time](bugs/wrong-time-after-restart.md)

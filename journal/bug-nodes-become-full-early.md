@@ -1,10 +1,0 @@
-# Small nodes with five replicas become full early (open)
-
-Found by a tester of the fixes, a model. Five nodes of 128 MiB with `--replicas 5` were filled, a seventh of the entries was removed, and they were filled again at once.
-On busy cores, some fills ended with a lasting `no_space` 5 to 12% below the usual count.
-
-It first looked like a regression, because prebuilt programs of d24d5c9d passed 20 of 20 runs. A revert of the suspected fix (`bug-unreserved-memory.md`) did not help.
-Built with the release preset, d24d5c9d itself failed 2 of 4 runs.
-
-The probable cause, which was not traced: buffers take the resident size to 85%, and the memory account keeps the state's size of that moment as its maximum until the
-resident size falls below 80%. `KnownIssuePeakOfBuffersLowersTheCapacity` in `tests/unit/node/memory_account_test.cc` shows that behaviour. No fix was coded.

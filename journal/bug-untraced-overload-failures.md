@@ -1,30 +1,0 @@
-# Failures in overloads that were seen once
-
-**Found by** single benchmark runs. Each was tried again once, on a shared host of 32 cores. No run had a wrong answer.
-
-| First seen | New run | Result |
-| --- | --- | --- |
-| [`publish`](published-directories.md) had 2.4M failures, and no split for 60 s | 8 nodes, 2,000 clients, 130,000/s for 60 s | 192,260 of 7.8M writes timed out, all in the first 20 s. The first split came after 6 s |
-| [A shard failed writes for 40 s](runs-on-many-hosts.md) after a partition | `node-fault --faults cut_all,cut_peers`, 4 nodes, 3,000 clients, 100,000/s | No failure. The slowest write took 958 ms |
-| [Requests stalled](fault-tests.md) for seconds | Both runs | The slowest lookups took 469 and 1,231 ms. The second was not traced |
-
-**Cause of the failures of `publish`.** It starts at its full rate on one shard, in directories of 163 files on average. Few of those live long enough for a leader's split of a hot directory. So the
-controller relieves the shard, and it moves nothing in the first 4 to 16 s of an overload. Its events show the split of the staging directory after 6 s, and of one fragment after 17 s.
-97% of the failed calls ended as `unavailable`. That delay is the balancer's documented policy, so nothing was changed.
-`KnownIssueSuddenOverloadFailsWritesUntilTheBalancerActs` shows it on slow simulated nodes: about 3,000 of 45,000 writes fail, with each of 12 seeds. In a run of 40 s, none
-failed that started after 10 s. On nodes that were 2.5 to 5 times slower still, the failures often lasted for all 40 s; that was not traced.
-
-**Wrong guess: an earlier split would end those failures.** We let the planner act once a node had been saturated for 1 s, with a write p99 above 100 ms. It split after 1.5 s in place of 6. Failed writes of 45,000, on four seeds:
-
-| Variant | Failed |
-| --- | --- |
-| Unchanged | 2,326 to 3,689 |
-| The earlier split | 3,704 to 5,023 |
-| That, and the node counts as offered a whole core, so that more pieces leave at once | 4,891 to 9,744 |
-| Overdue work with the cost factor 8 in place of 32 | 3,558 to 11,726 |
-| All three | 3,194 to 10,220 |
-
-None was kept. One shard served 2,700 of the 3,500 writes a second, because its send interval made them share frames. After the split they shared fewer, and the clients made over two attempts for each write, which saturated
-four nodes. A refusal costs as much as an answer in this scenario. The overdue writes then found no spare capacity anywhere. So the remedy must lower the number of attempts.
-
-**Not reproduced.** The 60 s without a split, and the shard that did not recover. They have no test. Batches in an overload were not run again.

@@ -1,0 +1,34 @@
+#include "admin/cut/cut_retry.h"
+
+#include <algorithm>
+
+#include "admin/output.h"
+#include "base/check.h"
+#include "base/errors.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr int kMaxAttemptCount = 5;
+
+bool HaveSameVoters(const pb::GroupStatus& left, const pb::GroupStatus& right) {
+  return std::ranges::equal(left.replicas(), right.replicas());
+}
+
+}  // namespace
+
+Status RetryIfReplicasMove(Session& session, absl::FunctionRef<Status()> read_new_cut) {
+  RIDGEWAY_ASSIGN_OR_RETURN(earlier, session.GetClusterStatus());
+  for (int attempt_count = 1;; ++attempt_count) {
+    Status status = read_new_cut();
+    if (status.code() != ErrorCode::kUnavailable || attempt_count == kMaxAttemptCount)
+      return status;
+    Result<pb::StatusReply> later = session.GetClusterStatus();
+    if (!later.ok() || std::ranges::equal(earlier.shards(), later->shards(), HaveSameVoters))
+      return status;
+    PrintMessage("replicas have moved; starting again with a new cut");
+    earlier = *std::move(later);
+  }
+}
+
+}  // namespace ridgeway

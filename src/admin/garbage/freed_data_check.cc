@@ -1,0 +1,117 @@
+#include "admin/garbage/freed_data_check.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/errors.h"
+#include "base/injected_bug.h"
+#include "runtime/cluster_time.h"
+
+namespace ridgeway {
+namespace {
+
+Status MakeRefusal(std::string_view cause) {
+  return MakeArgumentError(
+      "{}, so the data of the backup's deleted files may have been freed; use a newer backup, or "
+      "pass --accept-freed-data and verify the data of the restored files",
+      cause);
+}
+
+uint64_t GetShardValue(const google::protobuf::Map<uint32_t, uint64_t>& values, ShardId shard) {
+  return values.contains(shard) ? values.at(shard) : 0;
+}
+
+Status CheckAge(const pb::GarbagePositions& positions, const GarbageReplies& queues,
+                uint64_t delay_s) {
+  if (positions.wall_time_us() == 0) return MakeRefusal("the backup does not record its time");
+  int64_t now_us = 0;
+  for (const pb::GarbageReply& queue : queues) now_us = std::max(now_us, queue.wall_time_us());
+  if (now_us == 0) return Status(ErrorCode::kUnavailable, "no shard knows the cluster's time");
+  const double age_s =
+      (static_cast<double>(now_us) - static_cast<double>(positions.wall_time_us())) / 1e6;
+  if (age_s < -ToSeconds(kMaxClockSkew)) {
+    return MakeRefusal(fmt::format(
+        "the backup's time is {:.0f} s ahead of the cluster's, and its age is unknown", -age_s));
+  }
+  if (std::max(age_s, 0.0) < static_cast<double>(delay_s)) return {};
+  return MakeRefusal(fmt::format(
+      "the backup is {:.0f} s old, and the delay of the garbage queue is {} s", age_s, delay_s));
+}
+
+// Between two versions that are not consecutive, the delay may have had any value.
+Status CheckSettingsAreKnown(const pb::GarbagePositions& positions, uint64_t later_version,
+                             std::string_view lost_record) {
+  if (later_version <= positions.settings().version() + 1) return {};
+  return MakeRefusal(fmt::format(
+      "the garbage settings have changed more than once since the backup, and the deliveries of {} "
+      "are unknown",
+      lost_record));
+}
+
+// A file of the backup releases its locations after the backup's position.
+Status CheckNothingWasDelivered(const pb::GarbagePositions& positions, const GarbageReplies& queues,
+                                bool is_same_cluster) {
+  for (const pb::GarbageReply& queue : queues) {
+    const uint64_t position =
+        is_same_cluster ? GetShardValue(positions.next_sequences(), queue.shard()) : 0;
+    if (queue.header().deliverable_end() <= position) continue;
+    return MakeRefusal(
+        fmt::format("shard {} has delivered garbage that is newer than the backup", queue.shard()));
+  }
+  return {};
+}
+
+}  // namespace
+
+pb::GarbagePositions MakeGarbagePositions(const GarbageReplies& queues) {
+  pb::GarbagePositions positions;
+  *positions.mutable_settings() = GetNewestSettings(queues);
+  for (const pb::GarbageReply& queue : queues) {
+    if (queue.error() != 0) continue;
+    (*positions.mutable_next_sequences())[queue.shard()] = queue.header().next_sequence();
+    (*positions.mutable_incarnations())[queue.shard()] = queue.incarnation();
+    if (queue.wall_time_us() == 0) continue;
+    if (positions.wall_time_us() == 0 || queue.wall_time_us() < positions.wall_time_us()) {
+      positions.set_wall_time_us(queue.wall_time_us());
+    }
+  }
+  return positions;
+}
+
+Status CheckNoDataWasFreed(const pb::GarbagePositions& positions, const GarbageReplies& queues,
+                           bool is_same_cluster) {
+  const pb::GarbageSettings settings = GetNewestSettings(queues);
+  if (IsBugInjected("restore_accepts_freed_data")) {
+    const pb::GarbageSettings& checked = is_same_cluster ? settings : positions.settings();
+    if (checked.enabled() && positions.wall_time_us() != 0) {
+      RIDGEWAY_RETURN_IF_ERROR(CheckAge(positions, queues, checked.delay_s()));
+    }
+    return CheckNothingWasDelivered(positions, queues, is_same_cluster);
+  }
+  // A recovery may have lost a shard's record of its deliveries, or have set its sequences back.
+  const bool has_recovered_shard =
+      is_same_cluster && std::ranges::any_of(queues, [&](const pb::GarbageReply& queue) {
+        return queue.incarnation() != GetShardValue(positions.incarnations(), queue.shard());
+      });
+  // Without a complete record, the evidence is that the backup is younger than every delay since.
+  const bool has_complete_record = is_same_cluster && !has_recovered_shard;
+  if (settings.enabled() || (!has_complete_record && settings.delay_s() > 0 &&
+                             settings.version() != positions.settings().version())) {
+    RIDGEWAY_RETURN_IF_ERROR(CheckAge(positions, queues, settings.delay_s()));
+  }
+  if (!has_complete_record && positions.settings().enabled()) {
+    RIDGEWAY_RETURN_IF_ERROR(CheckAge(positions, queues, positions.settings().delay_s()));
+  }
+  if (has_recovered_shard) {
+    RIDGEWAY_RETURN_IF_ERROR(
+        CheckSettingsAreKnown(positions, settings.version(), "a recovered shard"));
+  }
+  if (!is_same_cluster && settings.inherited_version() > positions.settings().version()) {
+    RIDGEWAY_RETURN_IF_ERROR(CheckAge(positions, queues, settings.inherited_delay_s()));
+    RIDGEWAY_RETURN_IF_ERROR(
+        CheckSettingsAreKnown(positions, settings.inherited_version(), "the earlier cluster"));
+  }
+  return CheckNothingWasDelivered(positions, queues, is_same_cluster);
+}
+
+}  // namespace ridgeway

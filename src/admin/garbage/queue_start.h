@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "admin/garbage/garbage_control.h"
+
+// The delivery of garbage starts only if no location has two owners, and if every replica from
+// which a recovery could continue knows of the queue.
+namespace ridgeway {
+
+// Exists during the search of EnableGarbageQueues, and keeps a restore from creating copies.
+inline constexpr std::string_view kSearchSuspension = "enable";
+
+inline constexpr std::string_view kSharingAdvice =
+    "delete all but one file of each location, or purge them from the trash";
+
+// Without `delay_s`, the delay stays as it is. Unless `skips_search`, a queue that is off stays so
+// while files share a location. It also does while a node is down that may have no settings.
+Status EnableGarbageQueues(Session& session, std::optional<uint64_t> delay_s, bool skips_search);
+
+Status DisableGarbageQueues(Session& session);
+
+// Calls ReplaceGarbageSettings. A cluster's first settings come with kStartSuspension, which stays,
+// with a warning, if a node is down.
+Status StoreGarbageSettings(Session& session, const pb::GarbageSettings& settings);
+
+// Prints a warning if `resumption`, the attempt to end the suspension `reason`, has failed.
+void WarnIfStillSuspended(std::string_view reason, const Status& resumption);
+
+// Ends kStartSuspension, once every node is up and every voter has logged the settings.
+Status EndStartSuspension(Session& session);
+
+}  // namespace ridgeway

@@ -1,0 +1,1 @@
+ridgeway_add_library(backup ridgeway_transfer PkgConfig::zstd)

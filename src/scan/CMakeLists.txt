@@ -1,0 +1,1 @@
+ridgeway_add_library(scan ridgeway_transfer)

@@ -1,0 +1,95 @@
+#include "scan/export_writer.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <climits>
+#include <cstdio>
+#include <utility>
+
+#include "admin/errors.h"
+#include "admin/json_string.h"
+#include "admin/output.h"
+#include "base/check.h"
+#include "transfer/entry_record.h"
+
+namespace ridgeway {
+namespace {
+
+// Returns false if standard output is no regular file, or if standard error is the same file.
+bool HasOutputFileSize(off_t size_bytes) {
+  struct stat output = {};
+  struct stat errors = {};
+  return fstat(STDOUT_FILENO, &output) == 0 && S_ISREG(output.st_mode) &&
+         output.st_size == size_bytes &&
+         (fstat(STDERR_FILENO, &errors) != 0 || errors.st_dev != output.st_dev ||
+          errors.st_ino != output.st_ino);
+}
+
+constexpr std::string_view kRecordEnd = "}\n";
+
+void AppendContinuedLine(std::string_view line, std::string& output) {
+  if (line.empty()) return;
+  line.remove_suffix(kRecordEnd.size());
+  output.append(line).append(kContinuedRecordEnd).push_back('\n');
+}
+
+}  // namespace
+
+Status ExportWriter::Begin() {
+  has_only_opening_brace_ = HasOutputFileSize(0) && (fcntl(STDOUT_FILENO, F_GETFL) & O_APPEND) == 0;
+  if (!has_only_opening_brace_) return Status();
+  RIDGEWAY_RETURN_IF_ERROR(WriteOutput("{"));
+  return FlushOutput();
+}
+
+Status ExportWriter::WriteLines(std::string_view lines) {
+  has_root_ = true;
+  std::string text;
+  text.reserve(lines.size() + lines.size() / 16);
+  while (!lines.empty()) {
+    const std::string_view line = lines.substr(0, lines.find('\n') + 1);
+    RIDGEWAY_CHECK(line.ends_with(kRecordEnd));
+    lines.remove_prefix(line.size());
+    const bool is_greatest = line > withheld_line_;
+    AppendContinuedLine(is_greatest ? withheld_line_ : line, text);
+    if (is_greatest) withheld_line_ = line;
+  }
+  return WriteText(text);
+}
+
+Status ExportWriter::WriteText(std::string_view text) {
+  if (!text.empty() && std::exchange(has_only_opening_brace_, false)) text.remove_prefix(1);
+  const std::string buffer = std::exchange(unwritten_text_, {}).append(text);
+  text = buffer;
+  // A pipe takes PIPE_BUF bytes entirely or not at all.
+  while (const size_t byte_count = text.find_last_not_of("}\n", PIPE_BUF - 1) + 1) {
+    RIDGEWAY_RETURN_IF_ERROR(WriteOutput(text.substr(0, byte_count)));
+    RIDGEWAY_RETURN_IF_ERROR(FlushOutput());
+    text.remove_prefix(byte_count);
+  }
+  unwritten_text_ = text;
+  return Status();
+}
+
+Status ExportWriter::Finish(std::string_view root_path, const Status& result) {
+  const Status write_status = WriteText(withheld_line_);
+  if (!write_status.ok()) return result.ok() ? write_status : result;
+  if (has_only_opening_brace_ && HasOutputFileSize(1) &&
+      (ftruncate(STDOUT_FILENO, 0) != 0 || std::fseek(stdout, 0, SEEK_SET) != 0)) {
+    return MakeFileError("truncate", "/dev/stdout", errno);
+  }
+  if (result.ok()) return WriteOutput(unwritten_text_);
+  const bool is_root_missing = result.code() == ErrorCode::kNotFound ||
+                               result.code() == ErrorCode::kNotDirectory ||
+                               result.code() == ErrorCode::kInvalidArgument;
+  if (is_root_missing && !has_root_) return result;
+  (void)WriteOutput(fmt::format(R"({}{{"path": {}, "type": "{}", "error": {}}})"
+                                "\n",
+                                unwritten_text_, FormatJsonString(root_path), kIncompleteExportType,
+                                FormatJsonString(result.ToString())));
+  return result;
+}
+
+}  // namespace ridgeway

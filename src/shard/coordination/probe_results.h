@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "shard/coordination/subtree_probe.h"
+#include "shard/state/quota_ceiling.h"
+
+namespace ridgeway {
+
+// What the leader has learned about a write's participants before its transaction begins.
+struct ProbeResults {
+  // Set once a rename has passed its RenameProbe: what its directory inherits at the destination.
+  std::optional<RestrictionList> inherited_restrictions;
+  std::unique_ptr<SubtreeProbe> subtree_probe;
+};
+
+}  // namespace ridgeway

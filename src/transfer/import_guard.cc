@@ -1,0 +1,103 @@
+#include "transfer/import_guard.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "admin/garbage/restore_guard.h"
+#include "base/check.h"
+#include "base/errors.h"
+#include "protocol/garbage_messages.h"
+
+namespace ridgeway {
+namespace {
+
+// An acknowledgement moves a location from the first list to the second, so none is missed.
+Status CheckNoLocationWasDelivered(Session& session, const InputIndex& input,
+                                   std::string_view outcome) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  std::optional<Location> delivered;
+  const auto check_location = [&](const Location& location) {
+    if (!delivered && input.HasLocation(location)) delivered = location;
+  };
+  for (const pb::GarbageReply& queue : queues) {
+    if (queue.header().deliverable_end() == 0) continue;
+    RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(
+        session, {{queue.shard(), queue.header().deliverable_end()}}, check_location));
+    pb::GarbageRequest request;
+    request.set_shard(queue.shard());
+    request.set_list_freed(true);
+    RIDGEWAY_ASSIGN_OR_RETURN(reply, SendToShard(session, request));
+    std::ranges::for_each(ToLocations(reply.locations()), check_location);
+  }
+  if (!delivered) return {};
+  return MakeArgumentError(
+      "the input has the location {}:{}, which the garbage queue has delivered, so its data may "
+      "have been freed; {}; use a current input, or pass --accept-freed-data",
+      delivered->server, delivered->object, outcome);
+}
+
+}  // namespace
+
+Result<GuardKind> ChooseGarbageGuard(Session& session) {
+  Result<GarbageReplies> queues = PollGarbageQueues(session);
+  const bool is_restricted = queues.code() == ErrorCode::kPermissionDenied;
+  if (is_restricted) queues = PollGarbageQueues(session, is_restricted);
+  // The credential has no write grant, or the node runs release 0.2.0.
+  if (queues.code() == ErrorCode::kPermissionDenied) return GuardKind::kNone;
+  // Each shard with a partition has the settings.
+  if (queues.ok() && std::ranges::none_of(*queues, &pb::GarbageReply::has_partitions))
+    queues = is_restricted ? DescribeRestrictedQueues(session) : DescribeGarbageQueues(session);
+  RIDGEWAY_RETURN_IF_ERROR(queues.status());
+  const bool may_free_data = GetNewestSettings(*queues).version() > 0 &&
+                             std::ranges::any_of(*queues, [](const pb::GarbageReply& queue) {
+                               return queue.error() != 0 || MayDeliverLocations(queue) ||
+                                      queue.header().deliverable_end() > 0 ||
+                                      queue.candidate_count() > 0;
+                             });
+  if (!may_free_data && std::ranges::none_of(*queues, &pb::GarbageReply::may_have_shared_files))
+    return GuardKind::kNone;
+  if (!is_restricted) return GuardKind::kSuspension;
+  // Below feature version 6, a later request may reach a node of release 0.2.0.
+  return std::ranges::any_of(*queues, &pb::GarbageReply::stores_fences) ? GuardKind::kReadOnly
+                                                                        : GuardKind::kNone;
+}
+
+Status RunUnderGarbageGuard(Session& session, const InputIndex& input,
+                            const ImportGuardOptions& guard_options, ImportOptions options,
+                            absl::FunctionRef<Status(const ImportOptions&)> write_entries) {
+  const std::optional<std::string>& mirror_path = guard_options.mirror_path;
+  const pb::BackupMetadata no_metadata;  // The input has no age, so its locations are compared.
+  RestoreGuard guard(session, no_metadata, /*is_same_cluster=*/true, /*accepts_freed_data=*/true);
+  RIDGEWAY_RETURN_IF_ERROR(AddContext(
+      mirror_path ? "--mirror needs the admin role and every shard to suspend the garbage delivery"
+                  : "the import needs every shard to suspend the garbage delivery",
+      guard.ObserveQueues(/*restores_settings=*/false)));
+  if (!mirror_path && !input.has_shared_files()) guard.AcceptUnmarkedCopies();
+  const auto check_deliveries = [&](std::string_view outcome) {
+    if (guard_options.accepts_freed_data) return Status();
+    return CheckNoLocationWasDelivered(session, input, outcome);
+  };
+  guard.SetLapseCheck([&] { return check_deliveries("the import has stopped"); });
+  options.acquire_fence = std::bind_front(&RestoreGuard::AcquireFence, &guard);
+  options.on_create_result = [&](const EntryRecord&, ErrorCode code) {
+    if (code == ErrorCode::kOutcomeUnknown) guard.RecordUnknownOutcome();
+  };
+  bool has_started = false;
+  const auto is_in_input = [&](const Location& location) { return input.HasLocation(location); };
+  const auto is_written = [&](const Location& location) {
+    return has_started && input.HasLocation(location);
+  };
+  const auto check_and_write = [&] {
+    RIDGEWAY_RETURN_IF_ERROR(check_deliveries("nothing was imported"));
+    has_started = true;
+    return write_entries(options);
+  };
+  // A repetition takes the suspension over, and a concurrent import of another input does not.
+  const std::string name =
+      mirror_path ? "mirror " + *mirror_path : fmt::format("import {}", input.HashLocations());
+  return guard.RunUnderSuspension(name, /*expects_sharing=*/false,
+                                  {is_in_input, input.MakeLocationFilter()}, is_written,
+                                  check_and_write);
+}
+
+}  // namespace ridgeway

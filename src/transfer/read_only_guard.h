@@ -1,0 +1,19 @@
+#pragma once
+
+#include "admin/session.h"
+#include "transfer/import_source.h"
+#include "transfer/importer.h"
+#include "transfer/input_index.h"
+
+namespace ridgeway {
+
+// The garbage guard of a credential without the admin role, which can neither suspend the delivery
+// nor cancel a location. Fails if a file has released a location of `input`, the index of `source`.
+// Otherwise calls `write_entries` with `options`, and marks each file that has a location of a
+// shared file. Fails afterwards if a file of the input has a location that was released meanwhile.
+// `accepts_freed_data` accepts the locations that have left the queue.
+Status RunUnderReadOnlyGuard(Session& session, const InputIndex& input, const ImportSource& source,
+                             bool accepts_freed_data, ImportOptions options,
+                             absl::FunctionRef<Status(const ImportOptions&)> write_entries);
+
+}  // namespace ridgeway

@@ -1,0 +1,183 @@
+"""An import of a truncated or outdated input loses neither entries nor their data."""
+
+import json
+
+import pytest
+import ridgeway
+
+from expected_failure import convert_setup_assertions
+from local_cluster import run_program
+from test_garbage import create_files, drain_garbage
+
+FILES = {f"/m/d/{number}": number for number in range(10)}
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    cluster = create_cluster(node_count=1)
+    cluster.run("garbage", "enable", "--delay", 0)
+    import_files(cluster, FILES)
+    return cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with ridgeway.Client(cluster.config_path, timeout=60) as opened_client:
+        yield opened_client
+
+
+def import_files(cluster, objects_by_path, *arguments, **options):
+    text = "".join(json.dumps({"path": path, "size": 1, "locations": [[7, object_id]]}) + "\n"
+                   for path, object_id in objects_by_path.items())
+    return cluster.run("import", "-", *arguments, stdin=text.encode(), **options)
+
+
+def mirror_files(cluster, objects_by_path, *arguments, **options):
+    return import_files(cluster, objects_by_path, "--mirror", "/m", *arguments, **options)
+
+
+def test_mirror_cancels_the_queued_locations_of_its_input(cluster, client):
+    mirror_files(cluster, {"/m/d/0": 0})
+    mirror_files(cluster, {path: number for path, number in FILES.items() if number != 9})
+    assert drain_garbage(cluster, client) == [9]
+
+
+@pytest.mark.parametrize("is_trashed", [False, True])
+def test_mirror_suspends_delivery_for_a_second_owner(cluster, client, is_trashed):
+    if is_trashed:
+        client.remove_tree("/m/d")
+    else:
+        client.rename("/m/d", "/published")
+    assert "shared-locations" in mirror_files(cluster, FILES, expected_status=1).stderr
+    if is_trashed:
+        client.purge_trash(client.list_trash()[0].id)
+    else:
+        mirror_files(cluster, {"/m/other": 99})
+    assert drain_garbage(cluster, client) == []
+    cluster.run("garbage", "resume", "shared-locations")
+    client.create("/marker", locations=[(7, 100)])
+    client.delete("/marker")
+    assert drain_garbage(cluster, client) == [100]
+
+
+def test_failed_mirror_does_not_free_a_sealed_file(cluster, client):
+    client.seal_tree("/m/d")
+    mirror_files(cluster, {"/m/copy": 1}, expected_status=1)
+    cluster.run("import", "-", "--mirror", "/m", stdin="\n".join(["path", *FILES, ""]).encode())
+    cluster.run("garbage", "resume", "shared-locations")
+    assert drain_garbage(cluster, client) == []
+
+
+def test_mirror_needs_the_admin_role(cluster, client, tmp_path):
+    config_path = cluster.issue_config(tmp_path, "owner", "--write", "/m")
+    result = run_program("ridgeway", "--config", config_path, "import", "-", "--mirror", "/m",
+                         stdin=b"path\n/m/new\n", expected_status=1)
+    assert "needs the admin role" in result.stderr
+    assert [entry.name for entry in client.list("/m")] == ["d"]
+
+
+@pytest.mark.parametrize("locations", ["[]", "8:1"])
+@pytest.mark.parametrize("arguments", [["--update"], ["--mirror", "/m"]])
+def test_line_without_a_version_relocates_no_sealed_file(cluster, client, locations, arguments):
+    client.seal_tree("/m/d")
+    result = cluster.run("import", "-", *arguments, expected_status=1,
+                         stdin=f"path,locations\n/m/d/1,{locations}\n".encode())
+    assert "if_version" in result.stderr
+    assert client.lookup("/m/d/1").locations == [(7, 1)]
+
+
+def test_mirror_limits_its_removals(cluster, client):
+    files = [(f"/m/d/{number}", number) for number in range(1999)]
+    import_files(cluster, dict(files))
+    entries = dict(client.walk("/m"))
+    for arguments in ([], ["--allow-empty"], ["--max-removals", 200]):
+        # The last line would replace a file by a directory, which is a removal too.
+        result = mirror_files(cluster, dict(files[:-201]) | {"/m/d/1998/new": 5000}, *arguments,
+                              expected_status=1)
+        assert "would remove 201 of the 2000 entries" in result.stderr
+        assert dict(client.walk("/m")) == entries
+    mirror_files(cluster, dict(files[:-200]))
+    mirror_files(cluster, {f"/m/renamed/{number}": number for _, number in files[:-200]})
+    mirror_files(cluster, {"/m/renamed/0": 0}, "--max-removals", 1798)
+    assert drain_garbage(cluster, client) == list(range(1, 1999))
+
+
+def test_mirror_refuses_an_export_that_ends_after_any_line(cluster, client):
+    lines = cluster.run("export", "/m").stdout.splitlines(keepends=True)
+    entries = dict(client.walk("/m"))
+    for line_count in range(1, len(lines)):
+        result = cluster.run("import", "-", "--mirror", "/m", "--max-removals", 100,
+                             stdin="".join(lines[:line_count]).encode(), expected_status=1)
+        assert "lacks its last line" in result.stderr
+    cluster.run("import", "-", "--mirror", "/m", stdin="".join(reversed(lines)).encode())
+    assert dict(client.walk("/m")) == entries
+    cluster.run("import", "-", "--mirror", "/m", "--expected-count", len(lines) - 1,
+                stdin="".join(lines[:-1]).encode())
+    assert set(entries) - set(dict(client.walk("/m"))) == {json.loads(lines[-1])["path"]}
+
+
+def test_exports_of_equal_trees_have_equal_lines(cluster, create_cluster):
+    exported = cluster.run("export", "/m").stdout
+    other = create_cluster(node_count=1)
+    other.run("import", "-", stdin=exported.encode())
+    assert sorted(other.run("export", "/m").stdout.splitlines()) == sorted(exported.splitlines())
+
+
+@pytest.mark.parametrize("expected_count", [9, 11])
+def test_mirror_refuses_another_record_count(cluster, client, expected_count):
+    files = {f"/m/new/{number}": 100 + number for number in range(10)}
+    result = mirror_files(cluster, files, "--expected-count", expected_count, expected_status=1)
+    assert f"has 10 records instead of {expected_count}" in result.stderr
+    assert [entry.name for entry in client.list("/m")] == ["d"]
+
+
+@pytest.mark.parametrize("arguments", [[], ["--update"]])
+def test_import_cancels_the_queued_locations_of_its_input(cluster, client, arguments):
+    client.delete_many(["/m/d/1", "/m/d/9"])
+    import_files(cluster, {path: number for path, number in FILES.items() if number != 9},
+                 *arguments)
+    assert drain_garbage(cluster, client) == [9]
+    assert client.lookup("/m/d/1").locations == [(7, 1)]
+
+
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+@pytest.mark.parametrize("arguments", [[], ["--update"], ["--mirror", "/m"]])
+def test_import_refuses_a_delivered_location(cluster, client, arguments, is_acknowledged):
+    client.delete("/m/d/1")
+    batch = client.read_garbage()
+    assert batch.locations == [(7, 1)]
+    if is_acknowledged:
+        client.acknowledge_garbage(batch)
+    result = import_files(cluster, FILES, *arguments, expected_status=1)
+    assert "7:1" in result.stderr and "restore" not in result.stderr
+    assert client.lookup_many(["/m/d/1"]) == [None]
+    assert drain_garbage(cluster, client) == ([] if is_acknowledged else [1])
+    import_files(cluster, FILES, *arguments, "--accept-freed-data")
+    assert client.lookup("/m/d/1").locations == [(7, 1)]
+
+
+def test_import_needs_no_admin_role(cluster, client, tmp_path):
+    config_path = cluster.issue_config(tmp_path, "owner", "--write", "/m")
+    run_program("ridgeway", "--config", config_path, "import", "-",
+                stdin=b"path,locations\n/m/new,7:100\n")
+    assert client.lookup("/m/new").locations == [(7, 100)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shard keeps 32,768 deliveries")
+def test_import_refuses_a_location_that_was_delivered_long_ago(cluster, client):
+    with convert_setup_assertions():
+        client.delete("/m/d/1")
+        create_files(client, "/later", range(100, 100 + 32_768))
+        client.remove_tree("/later", permanent=True)
+        assert len(drain_garbage(cluster, client)) == 32_769
+    import_files(cluster, FILES, expected_status=1)
+
+
+def test_complete_listing_undoes_a_truncated_one_within_the_garbage_delay(cluster, client):
+    cluster.run("garbage", "enable", "--delay", 3600)
+    mirror_files(cluster, dict(list(FILES.items())[:5]))
+    assert drain_garbage(cluster, client) == []
+    mirror_files(cluster, FILES)
+    cluster.run("garbage", "enable", "--delay", 0)
+    assert drain_garbage(cluster, client) == []
+    assert {path: entry.locations[0].object for path, entry in client.walk("/m/d")} == FILES
