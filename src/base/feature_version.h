@@ -12,7 +12,7 @@ namespace ridgeway {
 
 // The newest version that this release supports. A feature compares the version in use with its own
 // constant, and never with this one.
-inline constexpr uint8_t kFeatureVersion = 6;
+inline constexpr uint8_t kFeatureVersion = 7;
 
 // That of release 0.2.0. The stored data of earlier versions is valid in this one, but their
 // messages are not, so a cluster leaves them with a restart of all nodes. Version 1 is release
