@@ -34,8 +34,7 @@ EntryStore::EntryStore(const EntryTree& tree, const pb::NamespaceState& state)
       migrated_garbage_(DecodeGarbage(state.migrated_garbage())),
       released_garbage_(DecodeGarbage(state.released_garbage())),
       garbage_queue_(state.garbage_queue()),
-      candidate_queue_(state.candidate_queue()),
-      has_stored_shared_file_(state.has_stored_shared_file()) {}
+      candidate_queue_(state.candidate_queue()) {}
 
 std::optional<DirectoryCache::Directory> EntryStore::CacheDirectory(
     const EntryLookup& lookup) const {
@@ -56,7 +55,6 @@ bool EntryStore::IsEmpty(const EntryRange& entries) const {
 void EntryStore::Put(const EntryKey& key, const StoredEntry& entry) {
   // A file never replaces a directory without an Erase in between.
   if (entry.attributes.is_directory()) directory_cache_.Invalidate(key);
-  has_stored_shared_file_ |= entry.attributes.is_shared();
   tree_.Put(key, entry);
 }
 
@@ -174,7 +172,6 @@ void EntryStore::SaveGarbage(pb::NamespaceState& state) const {
   EncodeGarbage(migrated_garbage_, *state.mutable_migrated_garbage());
   EncodeGarbage(released_garbage_, *state.mutable_released_garbage());
   *state.mutable_garbage_queue() = garbage_queue_.SaveState();
-  state.set_has_stored_shared_file(has_stored_shared_file_);
   if (candidate_queue_.next_sequence() > 0) {
     *state.mutable_candidate_queue() = candidate_queue_.SaveState();
   }

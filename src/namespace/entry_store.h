@@ -76,9 +76,6 @@ class EntryStore {
 
   const CandidateQueue& candidate_queue() const { return candidate_queue_; }
 
-  // Set by Put, and never cleared. A shared file of PutBatch has set it on its first shard.
-  bool has_stored_shared_file() const { return has_stored_shared_file_; }
-
   // Queues those locations of `file` that are not `kept`: as candidates if the file is shared.
   void QueueLocations(const Entry& file, std::span<const Location> kept);
   // Does so only if the garbage queue is enabled.
@@ -114,7 +111,6 @@ class EntryStore {
   std::vector<GarbageRange> released_garbage_;
   GarbageQueue garbage_queue_;
   CandidateQueue candidate_queue_;
-  bool has_stored_shared_file_ = false;
 };
 
 }  // namespace ridgeway

@@ -14,6 +14,8 @@
 namespace ridgeway {
 
 inline constexpr uint32_t kChangeFeedFeatureVersion = 6;
+// From it on, a shard replicates its history hash and the records that follow its last change.
+inline constexpr uint32_t kFeedHistoryFeatureVersion = 7;
 
 constexpr bool IsEnabledEpoch(uint64_t epoch) { return epoch % 2 == 1; }
 

@@ -350,7 +350,8 @@ void CallService::RaiseChangeFeedEpoch(uint64_t epoch, ShardReplyCallback respon
     return respond(MakeAdminError(ErrorCode::kUnavailable, "its feature version has yet to rise"));
   pb::ShardCommand command;
   command.set_raise_change_feed_epoch(epoch);
-  command.set_change_feed_seed(context_.loop.GenerateRandom());
+  if (context_.state.feature_version >= kFeedHistoryFeatureVersion)
+    command.set_change_feed_seed(context_.loop.GenerateRandom());
   commands_.Run(command,
                 [this, respond = std::move(respond)](const pb::ShardReply& result) mutable {
                   pb::ShardReply reply = ToAdminReply(result);

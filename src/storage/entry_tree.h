@@ -30,6 +30,10 @@ class EntryTree {
 
   uint64_t entry_count() const;
 
+  // False only if no entry is a shared file. No erase clears it, so replicas with equal entries may
+  // report different values.
+  bool may_have_shared_files() const { return may_have_shared_files_; }
+
   // The memory of the pages that this copy refers to. Takes constant time. It depends on the
   // history of the tree, so replicas with equal entries may report different values.
   uint64_t GetMemoryBytes() const;
@@ -96,6 +100,7 @@ class EntryTree {
   friend class EntryTreeLoader;
 
   tree::PageTree pages_;
+  bool may_have_shared_files_ = false;
 };
 
 // Serializes a copy of a tree as blocks of pages.

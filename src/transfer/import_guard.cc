@@ -11,6 +11,9 @@
 namespace ridgeway {
 namespace {
 
+// Below it, a later request may reach a node that refuses pb::GarbageRequest.is_restricted.
+constexpr uint32_t kRestrictedRequestFeatureVersion = 7;
+
 // An acknowledgement moves a location from the first list to the second, so none is missed.
 Status CheckNoLocationWasDelivered(Session& session, const InputIndex& input,
                                    std::string_view outcome) {
@@ -42,7 +45,7 @@ Result<GuardKind> ChooseGarbageGuard(Session& session) {
   Result<GarbageReplies> queues = PollGarbageQueues(session);
   const bool is_restricted = queues.code() == ErrorCode::kPermissionDenied;
   if (is_restricted) queues = PollGarbageQueues(session, is_restricted);
-  // The credential has no write grant, or the node runs release 0.2.0.
+  // The credential has no write grant, or the node runs a release up to 0.3.0.
   if (queues.code() == ErrorCode::kPermissionDenied) return GuardKind::kNone;
   // Each shard with a partition has the settings.
   if (queues.ok() && std::ranges::none_of(*queues, &pb::GarbageReply::has_partitions))
@@ -57,9 +60,11 @@ Result<GuardKind> ChooseGarbageGuard(Session& session) {
   if (!may_free_data && std::ranges::none_of(*queues, &pb::GarbageReply::may_have_shared_files))
     return GuardKind::kNone;
   if (!is_restricted) return GuardKind::kSuspension;
-  // Below feature version 6, a later request may reach a node of release 0.2.0.
-  return std::ranges::any_of(*queues, &pb::GarbageReply::stores_fences) ? GuardKind::kReadOnly
-                                                                        : GuardKind::kNone;
+  const auto serves_restricted_requests = [](const pb::GarbageReply& queue) {
+    return queue.feature_version() >= kRestrictedRequestFeatureVersion;
+  };
+  return std::ranges::any_of(*queues, serves_restricted_requests) ? GuardKind::kReadOnly
+                                                                  : GuardKind::kNone;
 }
 
 Status RunUnderGarbageGuard(Session& session, const InputIndex& input,

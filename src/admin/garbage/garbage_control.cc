@@ -26,7 +26,12 @@ Result<GarbageReplies> SendOnce(Session& session, const pb::GarbageRequest& requ
   pb::ControlRequest control;
   *control.mutable_garbage() = request;
   RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(control));
-  return GarbageReplies(reply.garbage().replies().begin(), reply.garbage().replies().end());
+  GarbageReplies replies(reply.garbage().replies().begin(), reply.garbage().replies().end());
+  for (pb::GarbageReply& queue : replies) {
+    // A leader of release 0.3.0 cannot tell. Shared files and fences both need feature version 6.
+    if (!queue.has_may_have_shared_files()) queue.set_may_have_shared_files(queue.stores_fences());
+  }
+  return replies;
 }
 
 Result<GarbageReplies> SendUntilAnswered(Session& session, const pb::GarbageRequest& request,

@@ -11,6 +11,7 @@
 #include "cli/commands/recovery_report.h"
 #include "controller/reported_quorum.h"
 #include "raft/incarnation.h"
+#include "recovery/feed_epochs.h"
 #include "recovery/reconciliation.h"
 #include "recovery/reformation.h"
 
@@ -39,6 +40,7 @@ Status ListUnavailableShards(RemoteCluster& cluster, const std::set<GroupId>& re
   RIDGEWAY_ASSIGN_OR_RETURN(status, cluster.GetStatus());
   result.leaderless_shards.clear();
   result.offline_shards.clear();
+  RIDGEWAY_RETURN_IF_ERROR(recovery::AlignFeedEpochs(cluster));
   for (const pb::GroupStatus& shard : status.shards()) {
     if (shard.summary().is_offline()) result.offline_shards.push_back(shard.id());
     if (shard.leader() != kNoNode) continue;

@@ -51,7 +51,7 @@ ChangeMerger::ChangeMerger(const pb::ChangeCursor& cursor)
   for (const pb::ChangePosition& position : cursor.positions()) {
     Stream& stream = FindOrAddStream(position.shard());
     stream.sequence = position.sequence();
-    stream.history_hash = position.history_hash();
+    if (position.has_history_hash()) stream.history_hash = position.history_hash();
     stream.last_intent_id = position.last_intent_id();
     stream.decided_intent_ids.assign(position.decided_intent_ids().begin(),
                                      position.decided_intent_ids().end());
@@ -66,7 +66,7 @@ pb::ChangeCursor ChangeMerger::GetCursor() const {
     position.set_shard(shard);
     position.set_epoch(epoch_);
     position.set_sequence(stream.sequence);
-    position.set_history_hash(stream.history_hash);
+    if (stream.history_hash) position.set_history_hash(*stream.history_hash);
     position.set_last_intent_id(stream.last_intent_id);
     position.mutable_decided_intent_ids()->Add(stream.decided_intent_ids.begin(),
                                                stream.decided_intent_ids.end());
@@ -112,7 +112,8 @@ Status ChangeMerger::MergeChanges(std::string_view path, size_t limit,
       }
       stream.offset = stream.records.size() - reader.remaining().size();
       ++stream.sequence;
-      stream.history_hash = ExtendHistoryHash(stream.history_hash, encoded);
+      if (stream.history_hash)
+        stream.history_hash = ExtendHistoryHash(*stream.history_hash, encoded);
     }
     if (stream.offset == stream.records.size()) {
       std::string().swap(stream.records);

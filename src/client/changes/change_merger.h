@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -29,7 +30,12 @@ class ChangeMerger {
 
   // Of the shard's first record that is not merged yet.
   uint64_t GetSequence(ShardId shard) const { return streams_.at(shard).sequence; }
-  uint64_t GetHistoryHash(ShardId shard) const { return streams_.at(shard).history_hash; }
+
+  // At that sequence. A cursor of an earlier feature version has none, nor has a new shard.
+  std::optional<uint64_t> GetHistoryHash(ShardId shard) const {
+    return streams_.at(shard).history_hash;
+  }
+  void SetHistoryHash(ShardId shard, uint64_t hash) { streams_.at(shard).history_hash = hash; }
 
   // Returns the shards that have come to need their next records since the last call. The first
   // call returns all shards of the cursor. A commit may add another one.
@@ -45,7 +51,7 @@ class ChangeMerger {
  private:
   struct Stream {
     uint64_t sequence = 0;
-    uint64_t history_hash = 0;
+    std::optional<uint64_t> history_hash;
     uint64_t last_intent_id = 0;
     std::vector<uint64_t> decided_intent_ids;
     std::string records;

@@ -110,7 +110,7 @@ void ChangeReader::SendRequest(ShardId shard) {
   request.set_shard(shard);
   request.set_epoch(merger_.epoch());
   request.set_sequence(merger_.GetSequence(shard));
-  request.set_history_hash(merger_.GetHistoryHash(shard));
+  if (const auto hash = merger_.GetHistoryHash(shard)) request.set_history_hash(*hash);
   request.set_wait_ms(call_->is_finishing ? 0 : kRequestWaitTime / 1ms);
   request.set_needs_confirmation(call_->is_finishing && !source.confirmed_end);
   request.set_only_locates(source.replicas.empty());
@@ -159,6 +159,7 @@ void ChangeReader::HandleReply(Source& source, const pb::ReadChangesRequest& req
   source.failure = {};
   source.failure_count = 0;
   if (request.needs_confirmation()) source.confirmed_end = reply.end_sequence();
+  if (reply.has_history_hash()) merger_.SetHistoryHash(request.shard(), reply.history_hash());
   if (reply.records().empty()) return;
   if (call_) call_->has_progressed = true;
   if (request.sequence() + reply.record_count() < reply.end_sequence())

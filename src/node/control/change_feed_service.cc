@@ -100,15 +100,19 @@ std::optional<Result<pb::ControlReply>> ChangeFeedService::TryAnswer(const Read&
   if (replica == nullptr) return LocateShard(request.shard());
   const ChangeBuffer& changes = replica->state().changes;
   const bool is_confirmed = read.confirmed_replica == replica;
-  const bool is_valid = changes.epoch() == request.epoch() &&
-                        changes.HasRecordsFrom(request.sequence()) &&
-                        changes.ComputeHistoryHash(request.sequence()) == request.history_hash();
+  const bool has_position =
+      changes.epoch() == request.epoch() && changes.HasRecordsFrom(request.sequence());
+  const std::optional<uint64_t> history_hash =
+      has_position ? changes.ComputeHistoryHash(request.sequence()) : std::nullopt;
+  const bool is_valid =
+      has_position && (!request.has_history_hash() || history_hash == request.history_hash());
   if (is_confirmed && !is_valid) return MakeExpiryError(request, changes);
   const bool has_records = is_valid && request.sequence() < changes.next_sequence();
   if (is_confirmed ? has_records || loop_.Now() >= read.wait_end
                    : has_records && !request.needs_confirmation()) {
     pb::ControlReply reply;
     *reply.mutable_changes() = changes.ReadRecords(request.sequence(), kMaxReplyBytes);
+    if (history_hash) reply.mutable_changes()->set_history_hash(*history_hash);
     return reply;
   }
   if (loop_.Now() < read.deadline) return std::nullopt;

@@ -274,8 +274,9 @@ pb::GarbageReply GarbageService::DescribeQueue() const {
   reply.set_candidate_count(name_space.store().candidate_queue().location_count());
   reply.set_next_candidate_sequence(name_space.store().candidate_queue().next_sequence());
   // A recovery may have lost the write that marked a file which is now on another shard.
-  reply.set_may_have_shared_files(name_space.store().has_stored_shared_file() ||
+  reply.set_may_have_shared_files(name_space.tree().may_have_shared_files() ||
                                   context_.state.recovery.incarnation() > 0);
+  reply.set_feature_version(context_.state.feature_version);
   reply.set_has_partitions(name_space.partitions().size() > 0 || name_space.HasTrash());
   reply.set_max_known_shard(FindMaxKnownShard(context_));
   reply.set_incarnation(context_.state.recovery.incarnation());

@@ -120,12 +120,10 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
       break;
     case pb::ShardCommand::kRaiseFeatureVersion:
       state.feature_version = std::max(state.feature_version, command.raise_feature_version());
+      if (state.feature_version >= kFeedHistoryFeatureVersion) state.changes.StartHistory();
       break;
     case pb::ShardCommand::kRaiseChangeFeedEpoch:
-      // A cursor may lack the position of a shard without partitions, which then starts at 0.
-      state.changes.RaiseEpoch(
-          command.raise_change_feed_epoch(),
-          state.name_space.partitions().size() > 0 ? command.change_feed_seed() : 0);
+      state.changes.RaiseEpoch(command.raise_change_feed_epoch(), command.change_feed_seed());
       break;
     case pb::ShardCommand::kAddTrashTimestamp:
       state.name_space.AddTrashTimestamp(command.add_trash_timestamp().end_sequence(),

@@ -112,7 +112,7 @@ void DescribeChangePosition(const ShardState& state, pb::ShardReply& reply) {
   position.set_shard(state.shard());
   position.set_epoch(state.changes.epoch());
   position.set_sequence(state.changes.next_sequence());
-  position.set_history_hash(state.changes.history_hash());
+  if (const auto hash = state.changes.history_hash()) position.set_history_hash(*hash);
   position.set_last_intent_id(state.last_intent_id);
 }
 

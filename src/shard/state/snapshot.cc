@@ -163,6 +163,8 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     state_.quota_changes = metadata.quota_changes();
     state_.is_boundary_merging_enabled = metadata.is_boundary_merging_enabled();
     state_.feature_version = std::max<uint32_t>(metadata.feature_version(), kOldestFeatureVersion);
+    // The metadata omits the initial state of the feed.
+    if (state_.feature_version >= kFeedHistoryFeatureVersion) state_.changes.StartHistory();
     on_installed_();
   }
 

@@ -87,6 +87,8 @@ void EntryTree::PrefetchLeaves(std::span<EntryLookup* const> lookups) const {
 }
 
 void EntryTree::Put(const EntryKey& key, const StoredEntry& entry) {
+  may_have_shared_files_ |=
+      !entry.attributes.attribute_block.empty() && entry.attributes.is_shared();
   Cursor cursor = SeekAndPrefetch(pages_, key);
   while (cursor.leaf != nullptr && !cursor.leaf->HasCapacity(key, entry)) {
     pages_.SplitLeaf(cursor);
@@ -116,6 +118,7 @@ Status EntryTree::PutBatch(std::string_view batch, DirectoryVisitor visitor) {
   StoredEntry buffer;
   return tree::VisitLeaves(batch, [&](const Leaf& leaf) {
     leaf.VisitDirectories(0, leaf.slot_count, visitor);
+    may_have_shared_files_ = may_have_shared_files_ || tree::HasSharedFile(leaf);
     if (leaf.IsHalfFull() && tree::IsSorted(leaf) && pages_.InsertLeaf(leaf)) return true;
     leaf.VisitSlots(0, leaf.slot_count, buffer, [&](const EntryKey& key, const StoredEntry& entry) {
       Put(key, entry);

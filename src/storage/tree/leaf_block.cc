@@ -84,6 +84,16 @@ Status VisitLeaves(std::string_view block, absl::FunctionRef<bool(const Leaf&)> 
   return {};
 }
 
+bool HasSharedFile(const Leaf& leaf) {
+  StoredEntry entry;
+  for (size_t slot = 1; slot < leaf.slot_count; ++slot) {
+    if (leaf.IsBase(slot) || !HasAttributeBlock(leaf.GetSlotData(slot))) continue;
+    RecordReader(leaf.GetBase(slot), leaf.GetSlotData(slot)).DecodeEntry(entry);
+    if (entry.attributes.is_shared()) return true;
+  }
+  return false;
+}
+
 bool IsSorted(const Leaf& leaf) {
   NameBuffer previous_name;
   NameBuffer name;

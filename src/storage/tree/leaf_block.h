@@ -19,6 +19,8 @@ void SerializeLeaf(const Leaf& leaf, std::string& block);
 // `visitor`, until that returns false. The leaf is valid during the call.
 Status VisitLeaves(std::string_view block, absl::FunctionRef<bool(const Leaf&)> visitor);
 
+bool HasSharedFile(const Leaf& leaf);
+
 // Returns true if the keys of `leaf` strictly ascend and each directory has one run.
 bool IsSorted(const Leaf& leaf);
 

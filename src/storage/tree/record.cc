@@ -201,6 +201,11 @@ EntryType DecodeRecordType(std::string_view record) {
   return DecodeType(LoadUnaligned<uint32_t>(record.data()));
 }
 
+bool HasAttributeBlock(std::string_view record) {
+  return kHasExtension.Decode(LoadUnaligned<uint32_t>(record.data())) != 0 &&
+         RecordReader({}, record).attribute_bytes() > 0;
+}
+
 RecordReader::RecordReader(const RunBase& base, std::string_view record)
     : header_(LoadUnaligned<uint32_t>(record.data())), name_template_(base.name_template) {
   const uint32_t header = header_;

@@ -53,7 +53,9 @@ char* EncodeRecord(const RunBase& base, std::string_view name, const StoredEntry
 // The size of the objects and servers of `locations` in a record.
 size_t CountLocationBits(std::span<const Location> locations);
 
+// Both require a valid record.
 EntryType DecodeRecordType(std::string_view record);
+bool HasAttributeBlock(std::string_view record);
 
 // Parses one record. `record` and the template of `base` must outlive the reader.
 class RecordReader {

@@ -28,6 +28,7 @@ EntryTreeLoader::~EntryTreeLoader() = default;
 Status EntryTreeLoader::AddBlock(std::string_view block) {
   bool is_sorted = true;
   RIDGEWAY_RETURN_IF_ERROR(tree::VisitLeaves(block, [&](const tree::Leaf& leaf) {
+    tree_.may_have_shared_files_ = tree_.may_have_shared_files_ || tree::HasSharedFile(leaf);
     is_sorted = tree::IsSorted(leaf) && tree_.pages_.AppendLeaf(leaf);
     return is_sorted;
   }));

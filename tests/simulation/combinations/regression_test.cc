@@ -1,7 +1,6 @@
 // Bugs that random combinations have found, as scripts under the same checkers.
 
 #include <fmt/ranges.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -318,7 +317,6 @@ TEST(CombinationRegressionTest, QuotaIsNotExactWhileAPartitionEntersIt) {
 
 // A known issue: the repair moves the shard's sequence, so a cut reports its epoch, which is 0.
 TEST(CombinationRegressionTest, FeedGivesACursorAfterTheRecoveryOfAnUnusedShard) {
-  CommandRecord cursor_command;
   const auto script = [&](World& world, Actor& actor) {
     RunSuccessfully(world, actor, "admin balancer off");
     RunSuccessfully(world, actor, "changes enable");
@@ -341,13 +339,9 @@ TEST(CombinationRegressionTest, FeedGivesACursorAfterTheRecoveryOfAnUnusedShard)
     RunSuccessfully(world, actor,
                     FormatRecoveryCommand(world, is_controller_lost ? std::vector{kControllerGroup}
                                                                     : std::vector<GroupId>()));
-    cursor_command = world.RunCommand(actor, "changes cursor");
-    RunSuccessfully(world, actor, "changes enable");
     RunSuccessfully(world, actor, "changes cursor");
   };
   ASSERT_EQ(RunCombination(1, {.script = script}).failure, "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cursor_command.has_succeeded()) << cursor_command.errors,
-                          "repeat 'ridgeway changes enable'");
 }
 
 }  // namespace

@@ -61,7 +61,7 @@ TEST_F(FeedRecoveryTest, OfflineShardRefusesACursorOfTheLostLog) {
   LogCreatesOnlyOnTheLeader();
   CreateWithAnotherClient("/lost/other");
   read.set_sequence(FindLeaderState(lost_)->changes.next_sequence());
-  read.set_history_hash(FindLeaderState(lost_)->changes.history_hash());
+  read.set_history_hash(FindLeaderState(lost_)->changes.history_hash().value());
   LoseMajority();
   UnblockCalls();
   simulator().RunFor(2s);

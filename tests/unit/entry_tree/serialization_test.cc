@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/attribute_block.h"
 #include "unit/entry_tree/random_entries.h"
 
 namespace ridgeway {
@@ -36,6 +37,26 @@ void MutateBytes(RandomEntries& random, std::string& bytes) {
     bytes[offset] = static_cast<char>(random.GenerateBelow(256));
   } else {
     bytes[offset] = static_cast<char>(bytes[offset] ^ 1 << random.GenerateBelow(8));
+  }
+}
+
+TEST(EntryTreeSerializationTest, LoaderAndBatchDetectASharedFile) {
+  for (const bool is_shared : {false, true}) {
+    EntryTree tree;
+    for (NameHash hash = 0; hash < 1000; ++hash) {
+      AttributeFields fields;
+      fields.flags = is_shared && hash == 500 ? AttributeFields::kShared : AttributeFields::kMode;
+      StoredEntry entry;
+      entry.attributes.attribute_block = fields.Encode();
+      tree.Put({1, hash, "name"}, entry);
+    }
+    EXPECT_EQ(tree.may_have_shared_files(), is_shared);
+    const std::vector<std::string> blocks = SerializeTree(tree, 1);
+    EXPECT_EQ(LoadTree(blocks).may_have_shared_files(), is_shared);
+    EntryTree destination;
+    for (const std::string& block : blocks)
+      ASSERT_TRUE(destination.PutBatch(block, [](const auto&, const auto&) {}).ok());
+    EXPECT_EQ(destination.may_have_shared_files(), is_shared);
   }
 }
 

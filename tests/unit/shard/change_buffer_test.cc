@@ -12,6 +12,7 @@ constexpr uint64_t kCapacityBytes = 256 << 10;
 ChangeBuffer CreateEnabledBuffer() {
   ChangeBuffer buffer;
   buffer.set_capacity_bytes(kCapacityBytes);
+  buffer.StartHistory();
   buffer.RaiseEpoch(1);
   return buffer;
 }
@@ -67,7 +68,7 @@ TEST(ChangeBufferTest, HistoryHashCoversEveryEarlierRecord) {
   ChangeBuffer second = first;
   first.AppendRecord({.change = "a"});
   second.AppendRecord({.change = "b"});
-  std::vector<uint64_t> hashes;
+  std::vector<std::optional<uint64_t>> hashes;
   for (int index = 0; index < 1000; ++index) {  // Several chunks.
     hashes.push_back(first.history_hash());
     first.AppendRecord({.change = std::string(100, 'x')});
@@ -79,6 +80,65 @@ TEST(ChangeBufferTest, HistoryHashCoversEveryEarlierRecord) {
   }
   second.RestoreState(first.SaveState());
   EXPECT_EQ(second.ComputeHistoryHash(second.next_sequence()), first.history_hash());
+}
+
+TEST(ChangeBufferTest, StateBeforeTheHistoryEqualsThatOfFeatureVersion6) {
+  ChangeBuffer buffer;
+  buffer.RaiseEpoch(1, /*seed=*/5);
+  buffer.AppendRecord({.change = "a"});
+  buffer.AppendRecord({.kind = FeedRecord::Kind::kPrepare, .intent_id = 1});
+  pb::ChangeFeedState expected_state;
+  expected_state.set_epoch(1);
+  expected_state.set_next_sequence(2);
+  EXPECT_EQ(buffer.SaveState().SerializeAsString(), expected_state.SerializeAsString());
+}
+
+TEST(ChangeBufferTest, HistoryHashIsIndependentOfTheRecordsHeldAtItsStart) {
+  ChangeBuffer running;
+  running.RaiseEpoch(1);
+  running.AppendRecord({.change = "a"});
+  ChangeBuffer restarted;
+  restarted.RestoreState(running.SaveState());
+  for (ChangeBuffer* buffer : {&running, &restarted}) {
+    buffer->StartHistory();
+    for (const char* change : {"b", "c"}) buffer->AppendRecord({.change = change});
+  }
+  EXPECT_EQ(running.ComputeHistoryHash(0), std::nullopt);
+  for (uint64_t sequence = 1; sequence <= 3; ++sequence) {
+    EXPECT_NE(running.ComputeHistoryHash(sequence), std::nullopt);
+    EXPECT_EQ(running.ComputeHistoryHash(sequence), restarted.ComputeHistoryHash(sequence));
+  }
+  EXPECT_EQ(ReadAllChanges(running, 0), (std::vector<std::string>{"a", "b", "c"}));
+}
+
+TEST(ChangeBufferTest, SnapshotKeepsTheRecordsAfterTheLastChange) {
+  ChangeBuffer source = CreateEnabledBuffer();
+  source.AppendRecord({.kind = FeedRecord::Kind::kPrepare, .intent_id = 1});
+  source.AppendRecord({}, [](std::string& output) { output += "a"; });
+  source.AppendRecord({.participants = {{2, 1}}});
+  source.AppendRecord({.kind = FeedRecord::Kind::kResolution, .intent_id = 1});
+  ChangeBuffer buffer;
+  buffer.RestoreState(source.SaveState());
+  EXPECT_EQ(buffer.SaveState().SerializeAsString(), source.SaveState().SerializeAsString());
+  EXPECT_FALSE(buffer.HasRecordsFrom(1));
+  ASSERT_TRUE(buffer.HasRecordsFrom(2));
+  EXPECT_EQ(buffer.ComputeHistoryHash(2), source.ComputeHistoryHash(2));
+  EXPECT_EQ(buffer.ReadRecords(2, 1000).records(), source.ReadRecords(2, 1000).records());
+}
+
+TEST(ChangeBufferTest, SnapshotKeepsABoundedSuffixOfTheRecordsAfterTheLastChange) {
+  constexpr uint64_t kKeptRecordCount = 3000;
+  ChangeBuffer source = CreateEnabledBuffer();
+  for (uint64_t id = 1; id <= 30'000; ++id) {
+    source.AppendRecord({.kind = FeedRecord::Kind::kPrepare, .intent_id = id});
+    if (id < kKeptRecordCount || id % 499 != 0) continue;
+    EXPECT_LT(source.SaveState().ByteSizeLong(), 65 << 10);
+    ChangeBuffer buffer;
+    buffer.RestoreState(source.SaveState());
+    const uint64_t sequence = id - kKeptRecordCount;
+    ASSERT_TRUE(buffer.HasRecordsFrom(sequence));
+    EXPECT_EQ(buffer.ComputeHistoryHash(sequence), source.ComputeHistoryHash(sequence));
+  }
 }
 
 TEST(ChangeBufferTest, RecoveryReusesNoSequenceOfTheLostLog) {
