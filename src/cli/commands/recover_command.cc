@@ -40,7 +40,6 @@ Status ListUnavailableShards(RemoteCluster& cluster, const std::set<GroupId>& re
   RIDGEWAY_ASSIGN_OR_RETURN(status, cluster.GetStatus());
   result.leaderless_shards.clear();
   result.offline_shards.clear();
-  RIDGEWAY_RETURN_IF_ERROR(recovery::AlignFeedEpochs(cluster));
   for (const pb::GroupStatus& shard : status.shards()) {
     if (shard.summary().is_offline()) result.offline_shards.push_back(shard.id());
     if (shard.leader() != kNoNode) continue;
@@ -59,6 +58,7 @@ Status ReconcileAndCheck(Session& session, RemoteCluster& cluster, RecoveryGuard
   }
   RIDGEWAY_RETURN_IF_ERROR(recovery::Reconcile(cluster, accepts_freed_data, result.report));
   result.offline_shards.clear();
+  RIDGEWAY_RETURN_IF_ERROR(recovery::AlignFeedEpochs(cluster));
   const auto find_conflicts = [&]() -> Status {
     RIDGEWAY_ASSIGN_OR_RETURN(conflicts,
                               guard.FindLocationConflicts(result.report.freed_locations));
