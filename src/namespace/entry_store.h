@@ -60,6 +60,7 @@ class EntryStore {
   void KeepLocationsOfReleasedGarbage();
   bool HasMigratedGarbage() const { return !migrated_garbage_.empty(); }
   bool HasReleasedGarbage() const { return !released_garbage_.empty(); }
+  const std::vector<GarbageRange>& released_garbage() const { return released_garbage_; }
   bool HasGarbage() const {
     return HasMigratedGarbage() || HasReleasedGarbage() || !removed_garbage_.empty();
   }
@@ -91,6 +92,10 @@ class EntryStore {
 
   void RemoveQueuedLocations(uint64_t first_sequence, uint64_t end_sequence) {
     garbage_queue_.Remove(first_sequence, end_sequence, tree_);
+  }
+  void RemoveQueuedLocationsIf(uint64_t first_sequence, uint64_t end_sequence,
+                               absl::FunctionRef<bool(uint64_t sequence)> is_removed) {
+    garbage_queue_.RemoveIf(first_sequence, end_sequence, is_removed, tree_);
   }
   void SkipGarbageSequences(uint64_t count) { garbage_queue_.SkipSequences(count, tree_); }
 

@@ -64,10 +64,13 @@ pb::GarbageQueueState GarbageQueue::SaveState() const {
 }
 
 void GarbageQueue::Configure(const pb::GarbageSettings& settings) {
-  if (settings.version() > header_.settings().version()) *header_.mutable_settings() = settings;
+  if (settings.version() <= header_.settings().version()) return;
+  *header_.mutable_settings() = settings;
+  if (!IsBugInjected("garbage_settings_keep_verification")) ResetVerification();
 }
 
 bool GarbageQueue::Suspend(std::string_view reason, bool records_start, uint64_t fence_id) {
+  if (!IsBugInjected("suspension_keeps_verification")) ResetVerification();
   const bool is_new = !absl::c_linear_search(header_.suspensions(), reason);
   if (is_new) {
     if (reason.size() > kMaxReasonBytes || header_.suspensions_size() >= kMaxSuspensionCount) {
@@ -130,6 +133,22 @@ void GarbageQueue::RaiseDeliverableEnd(uint64_t end) {
   if (!is_suspended()) header_.set_deliverable_end(std::max(header_.deliverable_end(), end));
 }
 
+void GarbageQueue::BeginVerification(uint64_t id, uint64_t due_end) {
+  RIDGEWAY_CHECK(id != 0 && !is_suspended() && due_end <= header_.next_sequence());
+  header_.set_verification_id(id);
+  header_.set_max_due_end(std::max(header_.max_due_end(), due_end));
+}
+
+void GarbageQueue::RaiseVerifiedEnd(uint64_t end) {
+  RIDGEWAY_CHECK(header_.verification_id() != 0 && end <= header_.max_due_end());
+  header_.set_verified_end(std::max(header_.verified_end(), end));
+}
+
+void GarbageQueue::ResetVerification() {
+  header_.clear_verified_end();
+  header_.clear_verification_id();
+}
+
 void GarbageQueue::Push(std::span<const Location> locations, EntryTree& tree) {
   header_.set_location_count(header_.location_count() + locations.size());
   for (const Location& location : locations) {
@@ -140,6 +159,12 @@ void GarbageQueue::Push(std::span<const Location> locations, EntryTree& tree) {
 }
 
 void GarbageQueue::Remove(uint64_t first, uint64_t end, EntryTree& tree) {
+  RemoveIf(
+      first, end, [](uint64_t) { return true; }, tree);
+}
+
+void GarbageQueue::RemoveIf(uint64_t first, uint64_t end,
+                            absl::FunctionRef<bool(uint64_t)> is_removed, EntryTree& tree) {
   end = std::min(end, header_.next_sequence());
   if (end > GetTailSequence()) FlushTail(tree);
   std::vector<std::pair<uint64_t, std::vector<Location>>> records;
@@ -151,12 +176,16 @@ void GarbageQueue::Remove(uint64_t first, uint64_t end, EntryTree& tree) {
     const uint64_t record_end = record_first + locations.size();
     RIDGEWAY_CHECK(tree.Erase(MakeRecordKey(record_end - 1)).has_value());
     header_.set_record_count(header_.record_count() - 1);
-    const auto prefix = std::span(locations).first(std::max(first, record_first) - record_first);
-    const auto suffix = std::span(locations).last(record_end - std::min(end, record_end));
-    PutRecord(record_first, prefix, tree);
-    PutRecord(end, suffix, tree);
-    header_.set_location_count(header_.location_count() - locations.size() + prefix.size() +
-                               suffix.size());
+    uint64_t run_first = record_first;
+    for (uint64_t sequence = std::max(first, record_first); sequence < std::min(end, record_end);
+         ++sequence) {
+      if (!is_removed(sequence)) continue;
+      PutRecord(run_first,
+                std::span(locations).subspan(run_first - record_first, sequence - run_first), tree);
+      header_.set_location_count(header_.location_count() - 1);
+      run_first = sequence + 1;
+    }
+    PutRecord(run_first, std::span(locations).subspan(run_first - record_first), tree);
   }
 }
 
@@ -181,21 +210,26 @@ void GarbageQueue::SkipSequences(uint64_t count, EntryTree& tree) {
 
 void GarbageQueue::RecordFreedLocations(uint64_t first, uint64_t end, int64_t release_time_us,
                                         const EntryTree& tree) {
-  uint32_t added_count = 0;
+  std::vector<Location> freed;
   Scan(first, end, tree, [&](uint64_t, std::span<const Location> locations) {
-    added_count += locations.size();
-    freed_locations_.insert(freed_locations_.end(), locations.begin(), locations.end());
-    while (freed_locations_.size() > kMaxFreedLocationCount) freed_locations_.pop_front();
+    freed.insert(freed.end(), locations.begin(), locations.end());
     return true;
   });
-  if (release_time_us == 0 || added_count == 0) return;
+  RecordFreedLocations(freed, release_time_us);
+}
+
+void GarbageQueue::RecordFreedLocations(std::span<const Location> locations,
+                                        int64_t release_time_us) {
+  freed_locations_.insert(freed_locations_.end(), locations.begin(), locations.end());
+  while (freed_locations_.size() > kMaxFreedLocationCount) freed_locations_.pop_front();
+  if (release_time_us == 0 || locations.empty()) return;
   if (!freed_blocks_.empty()) {
     release_time_us = std::max(release_time_us, freed_blocks_.back().release_time_us());
   }
   if (freed_blocks_.empty() || freed_blocks_.back().location_count() >= kMinFreedBlockSize) {
     freed_blocks_.emplace_back();
   }
-  freed_blocks_.back().set_location_count(freed_blocks_.back().location_count() + added_count);
+  freed_blocks_.back().set_location_count(freed_blocks_.back().location_count() + locations.size());
   freed_blocks_.back().set_release_time_us(release_time_us);
   auto oldest = freed_blocks_.end();
   for (size_t count = 0; count <= kMaxFreedLocationCount && oldest != freed_blocks_.begin();) {

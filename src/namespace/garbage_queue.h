@@ -11,6 +11,9 @@
 
 namespace ridgeway {
 
+// From this version on, a shard delivers only the entries below `verified_end`.
+inline constexpr uint32_t kVerifiedGarbageFeatureVersion = 7;
+
 // The locations that a shard's files have released, until a reader acknowledges them.
 // Deterministic.
 //
@@ -39,11 +42,13 @@ class GarbageQueue {
   bool is_enabled() const { return header_.settings().enabled(); }
   bool is_suspended() const { return !header_.suspensions().empty(); }
 
-  // Ignores `settings` unless their version is higher than the present one.
+  // Ignores `settings` unless their version is higher than the present one. A longer delay covers
+  // later writes, so new settings reset the verification.
   void Configure(const pb::GarbageSettings& settings);
 
   // Returns false if `reason` is too long, or if there are too many others.
   // `fence_id` requires `records_start`. See pb::GarbageRequest.
+  // Its command may give a queued location to a file, so it resets the verification.
   bool Suspend(std::string_view reason, bool records_start = false, uint64_t fence_id = 0);
   void Resume(std::string_view reason);
   void CountSuspension() { header_.set_suspension_count(header_.suspension_count() + 1); }
@@ -60,11 +65,22 @@ class GarbageQueue {
   // Does nothing while the queue is suspended.
   void RaiseDeliverableEnd(uint64_t end);
 
+  // Requires a queue that is not suspended.
+  void BeginVerification(uint64_t id, uint64_t due_end);
+  // Requires a verification, and that it has found no holder for the remaining entries below `end`.
+  void RaiseVerifiedEnd(uint64_t end);
+  // Makes all entries unverified, and ends the present verification.
+  void ResetVerification();
+
   // Appends `locations`, whether or not the queue is enabled.
   void Push(std::span<const Location> locations, EntryTree& tree);
 
   // Removes the locations that remain of the sequences from `first` to before `end`.
   void Remove(uint64_t first, uint64_t end, EntryTree& tree);
+
+  // Removes those of them whose sequences `is_removed` accepts.
+  void RemoveIf(uint64_t first, uint64_t end, absl::FunctionRef<bool(uint64_t)> is_removed,
+                EntryTree& tree);
 
   // Visits those locations in order.
   void Scan(uint64_t first, uint64_t end, const EntryTree& tree, RunVisitor visitor) const;
@@ -75,6 +91,7 @@ class GarbageQueue {
   // With them, a recovery finds the files that it would bring back without their data.
   void RecordFreedLocations(uint64_t first, uint64_t end, int64_t release_time_us,
                             const EntryTree& tree);
+  void RecordFreedLocations(std::span<const Location> locations, int64_t release_time_us);
 
   // See pb::GarbageQueueState::unrecorded_release_time_us.
   bool has_unrecorded_release_time() const { return unrecorded_release_time_us_.has_value(); }

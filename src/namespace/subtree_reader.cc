@@ -5,25 +5,27 @@ namespace ridgeway {
 SubtreeReader::SubtreeReader(const EntryTree& tree, const EntryRange& root)
     : tree_(tree), stack_{{root}} {}
 
-void SubtreeReader::Read(EntryVisitor visitor) {
+void SubtreeReader::Read(EntryVisitor visitor, EntryFilter filter) {
   bool stopped = false;
   while (!stopped && !stack_.empty()) {
     const Position position = std::move(stack_.back());
     stack_.pop_back();
     const auto [directory, range] = position.remaining;
     const auto index = static_cast<ptrdiff_t>(stack_.size());
-    tree_->Scan({directory, range.first, position.last_name}, range.last,
-                [&, last_hash = range.last](const EntryKey& key, const StoredEntry& entry) {
-                  if (entry.attributes.is_directory() && !entry.delegated) {
-                    stack_.push_back({{entry.children_key}});
-                  }
-                  if (visitor(key, entry)) return true;
-                  // Below the subdirectories, so that the stack stays bounded by slice and depth.
-                  stack_.insert(stack_.begin() + index,
-                                {{key.directory, {key.hash, last_hash}}, std::string(key.name)});
-                  stopped = true;
-                  return false;
-                });
+    tree_->Scan(
+        {directory, range.first, position.last_name}, range.last,
+        [&, last_hash = range.last](const EntryKey& key, const StoredEntry& entry) {
+          if (entry.attributes.is_directory() && !entry.delegated) {
+            stack_.push_back({{entry.children_key}});
+          }
+          if (visitor(key, entry)) return true;
+          // Below the subdirectories, so that the stack stays bounded by slice and depth.
+          stack_.insert(stack_.begin() + index,
+                        {{key.directory, {key.hash, last_hash}}, std::string(key.name)});
+          stopped = true;
+          return false;
+        },
+        filter);
   }
   if (stack_.empty()) tree_.reset();  // While it is pinned, each write copies a page.
 }

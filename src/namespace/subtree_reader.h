@@ -17,8 +17,8 @@ class SubtreeReader {
   bool done() const { return stack_.empty(); }
 
   // Visits entries until the end, or until `visitor` returns false. The next call continues after
-  // that entry.
-  void Read(EntryVisitor visitor);
+  // that entry. `filter` must accept every directory.
+  void Read(EntryVisitor visitor, EntryFilter filter = AcceptAnyEntry);
 
   // Reads to the end in slices, so that the memory does not grow with the width of a directory.
   void ReadAll(

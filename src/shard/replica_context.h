@@ -35,6 +35,7 @@ struct ReplicaContext {
 
   uint64_t request_queue_bytes = kMaxRequestQueueBytes;  // See GetRequestQueueBytes.
   uint64_t change_buffer_bytes = kMaxChangeBufferBytes;  // See GetChangeBufferBytes.
+  uint64_t verification_bytes = GetVerificationBytes(0);
 
   // If the copies of the tree pin more than this, the leader logs no write, and cuts, migrations
   // and snapshot transfers end. Logged entries may pin `pinned_reserve_bytes` more, and then wait.

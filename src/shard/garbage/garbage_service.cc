@@ -25,7 +25,8 @@ bool StoresFences(const ShardState& state) {
 
 Status CheckCommand(const pb::GarbageCommand& command) {
   if (command.has_add_timestamp() || command.has_raise_deliverable_end() ||
-      command.has_date_unrecorded_locations()) {
+      command.has_date_unrecorded_locations() || command.has_begin_verification() ||
+      command.has_finish_verification()) {
     return MakeArgumentError("only a shard's leader proposes this garbage command");
   }
   if (command.configure().delay_s() > kMaxGarbageDelaySeconds) {

@@ -1,12 +1,17 @@
 #include <algorithm>
 
 #include "base/attribute_block.h"
+#include "base/coverage.h"
 #include "base/injected_bug.h"
 #include "shard/recovery/suspension.h"
 #include "shard/state/apply_command.h"
 
 namespace ridgeway {
 namespace {
+
+bool IsBitSet(std::string_view bits, uint64_t index) {
+  return index / 8 < bits.size() && (static_cast<uint8_t>(bits[index / 8]) >> index % 8 & 1) != 0;
+}
 
 // The reply's id is the number of queued locations.
 CommandResult ApplySweep(ShardState& state, const pb::SweepCommand& sweep) {
@@ -19,15 +24,64 @@ CommandResult ApplySweep(ShardState& state, const pb::SweepCommand& sweep) {
         ErrorCode::kVersionMismatch,
         "a restore, an import or a recovery has started during the sweep; repeat it");
   }
-  const std::string& bits = sweep.unreferenced_bits();
   const auto is_unreferenced = [&](uint64_t sequence) {
-    const uint64_t index = sequence - sweep.range().first();
-    return index / 8 < bits.size() && (static_cast<uint8_t>(bits[index / 8]) >> index % 8 & 1) != 0;
+    return IsBitSet(sweep.unreferenced_bits(), sequence - sweep.range().first());
   };
   CommandResult result;
   result.reply.set_id(
       store.SweepCandidates(sweep.range().first(), sweep.range().end(), is_unreferenced));
   return result;
+}
+
+CommandResult MakeResetError() {
+  RIDGEWAY_COVER("garbage.verification_reset");
+  return CommandResult::FromError(ErrorCode::kVersionMismatch,
+                                  "a suspension, new settings or another verification intervened");
+}
+
+CommandResult ApplyBeginVerification(GarbageQueue& queue, const pb::BeginVerification& begin) {
+  if (queue.is_suspended() || begin.settings_version() != queue.header().settings().version() ||
+      begin.suspension_count() != queue.header().suspension_count()) {
+    return MakeResetError();
+  }
+  queue.BeginVerification(begin.id(), begin.due_end());
+  return {};
+}
+
+CommandResult ApplyFinishVerification(EntryStore& store, const pb::FinishVerification& finish,
+                                      int64_t release_time_us) {
+  GarbageQueue& queue = store.garbage_queue();
+  const pb::GarbageQueueHeader& header = queue.header();
+  const pb::SequenceRange& page = finish.page();
+  if (header.verification_id() == 0 || finish.id() != header.verification_id())
+    return MakeResetError();
+  if (page.end() <= header.verified_end()) return {};
+  bool skips_entries = false;
+  queue.Scan(header.verified_end(), page.first(), store.tree(),
+             [&](uint64_t, std::span<const Location>) { return !(skips_entries = true); });
+  if (skips_entries || page.end() > header.max_due_end()) {
+    return CommandResult::FromError(ErrorCode::kInvalidArgument,
+                                    "the verified page is out of order");
+  }
+  if (!finish.held_bits().empty()) {
+    RIDGEWAY_COVER("garbage.held_entry_removed");
+    const auto is_held = [&](uint64_t sequence) {
+      return IsBitSet(finish.held_bits(), sequence - page.first());
+    };
+    // A collector may have read these before a reset, which an import or a recovery must know.
+    std::vector<Location> delivered;
+    queue.Scan(page.first(), std::min(page.end(), header.deliverable_end()), store.tree(),
+               [&](uint64_t sequence, std::span<const Location> locations) {
+                 for (const Location& location : locations) {
+                   if (is_held(sequence++)) delivered.push_back(location);
+                 }
+                 return true;
+               });
+    queue.RecordFreedLocations(delivered, release_time_us);
+    store.RemoveQueuedLocationsIf(page.first(), page.end(), is_held);
+  }
+  queue.RaiseVerifiedEnd(page.end());
+  return {};
 }
 
 // Without timestamps, the backlog waits until the leader has dated it again. The skipped sequence
@@ -37,6 +91,7 @@ void RestartBacklogDelay(EntryStore& store) {
   pb::GarbageQueueState state = store.garbage_queue().SaveState();
   state.mutable_header()->clear_timestamps();
   store.garbage_queue() = GarbageQueue(state);
+  store.garbage_queue().ResetVerification();
   store.SkipGarbageSequences(1);
 }
 
@@ -87,6 +142,11 @@ CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& c
     case pb::GarbageCommand::kRaiseDeliverableEnd:
       queue.RaiseDeliverableEnd(command.raise_deliverable_end());
       break;
+    case pb::GarbageCommand::kBeginVerification:
+      return ApplyBeginVerification(queue, command.begin_verification());
+    case pb::GarbageCommand::kFinishVerification:
+      return ApplyFinishVerification(store, command.finish_verification(),
+                                     command.release_time_us());
     case pb::GarbageCommand::kDateUnrecordedLocations:
       queue.DateUnrecordedLocations(command.date_unrecorded_locations());
       break;
