@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "base/injected_bug.h"
+#include "controller/reported_quorum.h"
 #include "raft/history.h"
 #include "raft/incarnation.h"
 
@@ -13,6 +15,25 @@ bool MayLackRecordedEntry(const pb::GroupReport& report, const pb::GroupObservat
   if (report.history().empty()) return report.term_start_index() <= recorded.applied_index();
   return raft::LacksEntry(raft::DecodeHistory(report.history()),
                           {recorded.term(), recorded.applied_index()});
+}
+
+bool IsPossibleReplica(const ClusterMap& map, NodeId id) {
+  const pb::NodeRecord* node = map.FindNode(id);
+  return node != nullptr && IsClusterMember(*node) &&
+         (node->up() || !IsBugInjected("fork_replaces_stopped_voters"));
+}
+
+bool HasQuorumInCluster(const ClusterMap& map, const pb::GroupObservation& observation) {
+  return HasReportedQuorum(observation.voters(), observation.replacement(),
+                           [&](NodeId voter) { return IsPossibleReplica(map, voter); });
+}
+
+// True if one of `nodes` is in the cluster, and is no voter of `observation`.
+bool HasNodeOutsideVoters(const ClusterMap& map, const auto& nodes,
+                          const pb::GroupObservation& observation) {
+  return absl::c_any_of(nodes, [&](NodeId node) {
+    return IsPossibleReplica(map, node) && !absl::c_linear_search(observation.voters(), node);
+  });
 }
 
 }  // namespace
@@ -32,10 +53,25 @@ bool MayLeadFork(const ClusterMap& map, const pb::GroupReport& report,
       (report.term_start_index() != 0 || !report.history().empty())) {
     return true;
   }
-  return absl::c_any_of(recorded.voters(), [&](NodeId voter) {
-    const pb::NodeRecord* node = map.FindNode(voter);
-    return node != nullptr && node->up() && !absl::c_linear_search(reported.voters(), voter);
-  });
+  if (HasNodeOutsideVoters(map, recorded.voters(), reported)) return true;
+  if (!HasQuorumInCluster(map, recorded)) return false;
+  // A learner or a target may have become a voter since the record.
+  return HasNodeOutsideVoters(map, GetReplicaNodes(*group), reported) ||
+         HasReportedQuorum(recorded.voters(), recorded.replacement(), [&](NodeId voter) {
+           return IsPossibleReplica(map, voter) &&
+                  absl::c_linear_search(report.lagging_voters(), voter);
+         });
+}
+
+bool OutlivesRecordedHistory(const ClusterMap& map, const pb::GroupReport& report) {
+  const pb::GroupRecord* group = map.FindGroup(report.group());
+  if (group == nullptr) return false;
+  const pb::GroupObservation& recorded = group->observed();
+  const pb::GroupObservation& reported = report.observation();
+  return reported.term() < recorded.term() &&
+         raft::GetIncarnation(reported.term()) == raft::GetIncarnation(recorded.term()) &&
+         !HasQuorumInCluster(map, recorded) && HasQuorumInCluster(map, reported) &&
+         !HasNodeOutsideVoters(map, recorded.voters(), reported);
 }
 
 }  // namespace ridgeway

@@ -22,6 +22,7 @@ class MapEditor {
       : loop_(loop), group_(group), map_(std::move(committed_map)), flush_timer_(loop) {}
 
   const ClusterMap& map() const { return map_; }
+  uint64_t GetTerm() const { return group_.GetTerm(); }
 
   void PutNode(pb::NodeRecord node);
   void EraseNode(NodeId node);

@@ -7,6 +7,7 @@
 
 #include "base/coverage.h"
 #include "base/feature_version.h"
+#include "base/injected_bug.h"
 #include "base/path.h"
 #include "controller/forked_group.h"
 #include "controller/placement_input.h"
@@ -106,8 +107,18 @@ bool NodeTracker::AcceptHeartbeat(NodeId node) {
   return true;
 }
 
+bool NodeTracker::IsOwnLeadership(const pb::GroupReport& report) const {
+  return report.group() == kControllerGroup && report.observation().term() == editor_.GetTerm();
+}
+
 // The members of a fork may have joined another history of the controller.
 bool NodeTracker::IsFromOtherHistory(const pb::GroupReport& report) const {
+  if (IsOwnLeadership(report)) return false;
+  // After a later term of its own history, this leader could commit no record of it.
+  if (report.group() == kControllerGroup && report.observation().term() > editor_.GetTerm() &&
+      !IsBugInjected("fork_replaces_stopped_voters")) {
+    return true;
+  }
   const ClusterMap& map = editor_.map();
   const auto is_unknown = [&](NodeId node) { return map.FindNode(node) == nullptr; };
   return absl::c_any_of(report.observation().voters(), is_unknown) ||
@@ -256,8 +267,17 @@ void NodeTracker::RetirePredecessors(const pb::NodeRecord& successor) {
 
 bool NodeTracker::UpdateGroup(const pb::GroupReport& report) {
   const pb::GroupRecord* known = editor_.map().FindGroup(report.group());
+  if (known == nullptr) return false;
   // A later leader has the routes of an earlier one, unless that leads a fork.
-  if (known == nullptr || report.observation().term() < known->observed().term()) return false;
+  if (report.observation().term() < known->observed().term()) {
+    if (!IsOwnLeadership(report) && !OutlivesRecordedHistory(editor_.map(), report)) return false;
+    RIDGEWAY_COVER("fork.record_replaced_by_earlier_term");
+    pb::GroupRecord group = *known;
+    *group.mutable_observed() = report.observation();
+    group.clear_term_starts();
+    editor_.PutGroup(std::move(group));
+    return true;
+  }
   if (editor_.map().CanApplyRoutes(report.routes())) {
     if (report.routes().part_count() > 0) RIDGEWAY_COVER("controller.partial_route_delta");
     editor_.PutRoutes(report.routes());

@@ -55,6 +55,7 @@ class NodeTracker {
   void PostponeRemoval(pb::NodeRecord node);
   bool UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& report);
   bool UpdateSpace(const pb::NodeRecord& known, const pb::NodeLoad& load);
+  bool IsOwnLeadership(const pb::GroupReport& report) const;
   bool IsFromOtherHistory(const pb::GroupReport& report) const;
   bool UpdateGroup(const pb::GroupReport& report);
   bool HasRunningPredecessor(const pb::NodeReport& report) const;

@@ -110,28 +110,30 @@ ControllerContext ClusterMember::CreateControllerContext() {
 }
 
 LocalReplicas::Dependencies ClusterMember::CreateReplicaDependencies() {
-  return {.options = options_,
-          .map = copy_.map(),
-          .controller_context = controller_context_,
-          .replica_context = {
-              .loop = runtime_.loop,
-              .client_port = reply_port_,
-              .caller = caller_,
-              .cluster = copy_,
-              .time = clock_,
-              .id = identity_.node(),
-              .hash_seed = identity_.cluster().hash_seed(),
-              .newest_feature_version = options_.feature_versions.newest,
-              .on_routes_changed =
-                  [this](ShardId shard) {
-                    if (replicas_.FindLeader(shard) == id()) reporter_.ReportSoon();
-                  },
-              .on_fatal_error = options_.on_fatal_error,
-              .request_report = [this] { reporter_.ReportSoon(); },
-              .record_event = std::bind_front(&EventSender::RecordEvent, &tree_events_),
-              .announce_routes = std::bind_front(&RouteAnnouncer::Publish, &announcer_)},
-          .on_group_changed = std::bind_front(&ClusterMember::OnGroupChanged, this),
-          .contains_map_of = std::bind_front(&MapRelay::ContainsMapOf, &relay_)};
+  return {
+      .options = options_,
+      .map = copy_.map(),
+      .controller_context = controller_context_,
+      .replica_context = {
+          .loop = runtime_.loop,
+          .client_port = reply_port_,
+          .caller = caller_,
+          .cluster = copy_,
+          .time = clock_,
+          .id = identity_.node(),
+          .hash_seed = identity_.cluster().hash_seed(),
+          .newest_feature_version = options_.feature_versions.newest,
+          .on_routes_changed =
+              [this](ShardId shard) {
+                if (replicas_.FindLeader(shard) == id()) reporter_.ReportSoon();
+              },
+          .on_fatal_error = options_.on_fatal_error,
+          .request_report = [this] { reporter_.ReportSoon(); },
+          .record_event = std::bind_front(&EventSender::RecordEvent, &tree_events_),
+          .announce_routes = std::bind_front(&RouteAnnouncer::Publish, &announcer_)},
+      .on_group_changed = std::bind_front(&ClusterMember::OnGroupChanged, this),
+      .contains_map_of = std::bind_front(&MapRelay::ContainsMapOf, &relay_),
+      .has_conflicting_map = std::bind_front(&ForkDetector::IsConflictingNode, &fork_detector_)};
 }
 
 Status ClusterMember::Start(const ClusterMap& stored_map) {
@@ -240,10 +242,12 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
     relay_.HandleFetch(sender, message.map_fetch());
     messenger_.SendMovedNodes(sender);
   } else if (message.has_moved_nodes()) {
-    messenger_.HandleMovedNodes(message.moved_nodes());
+    if (!fork_detector_.IsConflictingNode(sender))
+      messenger_.HandleMovedNodes(message.moved_nodes());
   } else if (message.has_map_snapshot_part()) {
     relay_.HandleSnapshotPart(sender, message.map_snapshot_part());
   } else if (message.has_route_announcement()) {
+    if (fork_detector_.IsConflictingNode(sender)) return;
     announcer_.HandleAnnouncement(message.route_announcement());
   } else if (message.has_report_query()) {
     pb::NodeMessage answer;
@@ -264,7 +268,9 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
   } else if (message.has_clock_answer()) {
     clock_.HandleAnswer(sender, message.clock_answer());
   } else if (message.has_revocation_notice()) {
-    ExitAsRevoked();
+    // A recovery of the other history revokes the nodes of this one, and ends their lineage
+    // replies.
+    if (!fork_detector_.RenewConflict(sender)) ExitAsRevoked();
   } else if (message.has_address_conflict()) {
     duplicate_detector_.HandleConflict(sender, message.address_conflict());
   } else if (message.has_duplicate_probe()) {
@@ -296,7 +302,7 @@ void ClusterMember::HandleRelayedMessage(const pb::RelayedMessage& message) {
     router_.Send({message.report_query().proxy()}, message.origin(), std::move(answer));
   } else if (message.has_report_answer()) {
     collector_.HandleAnswer(message.origin(), message.report_answer());
-  } else if (message.has_leader_transfer()) {
+  } else if (message.has_leader_transfer() && !fork_detector_.IsConflictingNode(message.origin())) {
     replicas_.TransferLeadership(message.leader_transfer().group(),
                                  message.leader_transfer().target());
   }
@@ -504,7 +510,7 @@ void ClusterMember::CollectSnapshot(uint64_t after_sequence, SnapshotCallback do
         [this, events = std::move(events), done = std::move(done)](const auto& reports) mutable {
           ClusterSnapshot snapshot{.node = id(),
                                    .wall_time_us = runtime_.loop.GetWallTimeNs() / 1000,
-                                   .status = BuildClusterStatus(copy_.map(), reports),
+                                   .status = BuildClusterStatus(copy_, reports),
                                    .reports = reports,
                                    .events = {events.events().begin(), events.events().end()}};
           snapshot.status.set_cluster_id(identity_.cluster().id());

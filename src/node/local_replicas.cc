@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/injected_bug.h"
 #include "controller/forked_group.h"
 #include "raft/core/membership.h"
 #include "raft/history.h"
@@ -131,6 +132,16 @@ bool LocalReplicas::IsOutsideMapHistory() const {
 // them. The controller gives up the move, as it does for any destination that does not catch up.
 bool LocalReplicas::AcceptsReplicaFrom(NodeId peer) {
   return dependencies_.contains_map_of(peer) && !IsOutsideMapHistory();
+}
+
+// The replica cannot tell its last entries from those that a later leader has overwritten, but the
+// map can. After a recovery, the map must have recorded the new incarnation.
+bool LocalReplicas::AcceptsRemovalFrom(NodeId peer, GroupId id,
+                                       const std::vector<raft::LogPosition>& history) {
+  if (IsBugInjected("fork_removes_new_replica")) return true;
+  const raft::LogPosition recorded = GetRecordedPosition(dependencies_.map, id);
+  return !dependencies_.has_conflicting_map(peer) && !raft::LacksEntry(history, recorded) &&
+         raft::GetIncarnation(history.back().term) <= raft::GetIncarnation(recorded.term);
 }
 
 ReplicaMetrics LocalReplicas::GetTotalMetrics() const {

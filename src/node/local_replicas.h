@@ -32,6 +32,7 @@ class LocalReplicas final : private raft::Host::Handler {
     ReplicaContext replica_context;
     std::function<void(GroupId)> on_group_changed;  // Its leader or its membership.
     std::function<bool(NodeId)> contains_map_of;    // See MapRelay::ContainsMapOf.
+    std::function<bool(NodeId)> has_conflicting_map;
   };
 
   LocalReplicas(const NodeRuntime& runtime, NodeId local_node, Dependencies dependencies);
@@ -80,6 +81,9 @@ class LocalReplicas final : private raft::Host::Handler {
  private:
   raft::StateMachine& CreateStateMachine(GroupId id, raft::Group& group) override;
   bool AcceptsReplicaFrom(NodeId peer) override;
+  bool AcceptsRemovalFrom(NodeId peer, GroupId id,
+                          const std::vector<raft::LogPosition>& history) override;
+  bool AcceptsIncarnationFrom(NodeId peer) override { return dependencies_.contains_map_of(peer); }
   void OnReplicaRemoved(GroupId id) override;
   void OnGroupChanged(GroupId id) override;
   void OnFatalError(const Status& error) override { dependencies_.options.on_fatal_error(error); }

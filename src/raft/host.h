@@ -49,6 +49,17 @@ class Host {
     // change the host or a group.
     virtual bool AcceptsReplicaFrom(NodeId /*peer*/) { return true; }
 
+    // False drops a notice of `peer` that the local replica of `id` was removed. `history` is as in
+    // Group::GetHistory. The replica keeps asking. Must not change the host or a group.
+    virtual bool AcceptsRemovalFrom(NodeId /*peer*/, GroupId /*id*/,
+                                    const std::vector<LogPosition>& /*history*/) {
+      return true;
+    }
+
+    // False drops a message of `peer` from a later incarnation, which would delete a replica. The
+    // peer repeats it. Must not change the host or a group.
+    virtual bool AcceptsIncarnationFrom(NodeId /*peer*/) { return true; }
+
     // The replica has left its group. The handler destroys the state machine during this call.
     virtual void OnReplicaRemoved(GroupId id) = 0;
 

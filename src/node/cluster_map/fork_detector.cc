@@ -70,6 +70,18 @@ std::vector<std::string> ForkDetector::ListConflictingAddresses() const {
   return addresses;
 }
 
+bool ForkDetector::IsConflictingNode(NodeId node) const {
+  if (conflicts_.empty()) return false;
+  const std::optional<Address> address = messenger_.FindAddress(node);
+  return address && IsConflictingPeer(*address);
+}
+
+bool ForkDetector::RenewConflict(NodeId node) {
+  if (!IsConflictingNode(node)) return false;
+  RecordConflict(*messenger_.FindAddress(node));
+  return true;
+}
+
 pb::MapLineage ForkDetector::GetLocalLineage() const {
   return committed_lineage_ ? *committed_lineage_ : GetLineage(map_);
 }

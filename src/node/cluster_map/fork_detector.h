@@ -43,6 +43,10 @@ class ForkDetector {
   bool IsConflictingPeer(const Address& address) const {
     return conflicts_.contains(address) && address != messenger_.local_address();
   }
+  bool IsConflictingNode(NodeId node) const;
+
+  // Returns false, and does nothing, unless the map of `node` is known to conflict.
+  bool RenewConflict(NodeId node);
 
  private:
   struct Conflict {

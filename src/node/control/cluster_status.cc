@@ -18,6 +18,7 @@
 #include "protocol/garbage_messages.h"
 #include "protocol/node_health.h"
 #include "raft/copy_advice.h"
+#include "raft/history.h"
 #include "runtime/cluster_time.h"
 #include "runtime/security/credentials.h"
 
@@ -46,15 +47,21 @@ const Report* FindReport(const std::map<Id, const Report*>& reports, Id id) {
 
 class StatusBuilder {
  public:
-  StatusBuilder(const ClusterMap& map, const std::vector<pb::NodeReport>& reports) : map_(map) {
+  StatusBuilder(const MapCopy& copy, const std::vector<pb::NodeReport>& reports)
+      : copy_(copy), map_(copy.map()) {
     for (const pb::NodeReport& report : reports) node_reports_[report.node()] = &report;
     for (const pb::NodeReport& report : reports) {
       if (IsFromOtherHistory(report)) continue;
       for (const pb::GroupReport& group : report.groups()) {
         // Without the index, the reporter may merely have a later map.
         if (group.term_start_index() != 0 &&
-            MayLeadFork(map, group, FindRecordedLeaderReport(group.group()))) {
+            MayLeadFork(map_, group, FindRecordedLeaderReport(group.group()))) {
           conflicting_nodes_.insert(report.node());
+          shards_of_other_history_.insert(group.group());
+          continue;
+        }
+        if (RefusesClients(report, group)) {
+          shards_of_other_history_.insert(group.group());
           continue;
         }
         const pb::GroupReport*& known = group_reports_[group.group()];
@@ -100,6 +107,16 @@ class StatusBuilder {
     return leader != nullptr &&
            std::ranges::count(leader->conflicting_map_addresses(), report.address()) > 0 &&
            std::ranges::count(leader->conflicting_map_addresses(), leader->address()) == 0;
+  }
+
+  // True if the leader lacks the entry that this node makes its clients require. With an earlier
+  // map, `report` may merely precede the recorded election.
+  bool RefusesClients(const pb::NodeReport& report, const pb::GroupReport& group) const {
+    if (group.group() == kControllerGroup) return false;
+    const RequiredEntry entry = copy_.GetRequiredEntry(group.group());
+    return (group.observation().term() > entry.term || report.map_version() >= map_.version()) &&
+           entry.term != 0 &&
+           raft::LacksEntry(raft::DecodeHistory(group.history()), {entry.term, entry.index});
   }
 
   const pb::GroupReport* FindRecordedLeaderReport(GroupId id) const {
@@ -358,6 +375,13 @@ class StatusBuilder {
         "directories (see \"A fork\" in operations.md). Nodes whose cluster maps conflict with "
         "this side's",
         {addresses.begin(), addresses.end()});
+    std::vector<ShardId> refusing_shards;
+    absl::c_set_intersection(leaderless_shards_, shards_of_other_history_,
+                             std::back_inserter(refusing_shards));
+    AddListWarning(
+        "shards whose only leader lacks the entry that the cluster map records, and so serves no "
+        "client (see \"A fork\" in operations.md)",
+        refusing_shards);
   }
 
   void AddGarbageWarnings() {
@@ -432,6 +456,7 @@ class StatusBuilder {
         ids.size() > listed_count ? fmt::format(" and {} more", ids.size() - listed_count) : ""));
   }
 
+  const MapCopy& copy_;
   const ClusterMap& map_;
   std::map<NodeId, const pb::NodeReport*> node_reports_;
   std::map<GroupId, const pb::GroupReport*> group_reports_;  // Of the highest term.
@@ -451,6 +476,7 @@ class StatusBuilder {
   std::set<NodeId> colocated_nodes_;
   std::set<NodeId> declining_nodes_;
   std::set<NodeId> conflicting_nodes_;
+  std::set<ShardId> shards_of_other_history_;  // With a leader that lacks the recorded entry.
   size_t active_node_count_ = 0;
   size_t min_voter_count_ = SIZE_MAX;
   bool is_moving_ = false;
@@ -461,11 +487,11 @@ class StatusBuilder {
 
 }  // namespace
 
-pb::StatusReply BuildClusterStatus(const ClusterMap& map,
+pb::StatusReply BuildClusterStatus(const MapCopy& copy,
                                    const std::vector<pb::NodeReport>& reports) {
-  pb::StatusReply status = StatusBuilder(map, reports).Build();
-  AddHealthStatus(map, status);
-  AddVersionStatus(map, reports, status);
+  pb::StatusReply status = StatusBuilder(copy, reports).Build();
+  AddHealthStatus(copy.map(), status);
+  AddVersionStatus(copy.map(), reports, status);
   return status;
 }
 

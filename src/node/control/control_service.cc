@@ -289,7 +289,7 @@ void ControlService::GetStatus(Duration timeout, bool may_fetch_map, DoneCallbac
                                });
     }
     pb::ControlReply reply;
-    *reply.mutable_status() = BuildClusterStatus(map, reports);
+    *reply.mutable_status() = BuildClusterStatus(dependencies_.copy, reports);
     reply.mutable_status()->set_cluster_id(dependencies_.cluster_id);
     done(std::move(reply));
   };
@@ -306,7 +306,7 @@ void ControlService::WaitForMapVersion(uint64_t version, TimePoint deadline, Tas
 
 void ControlService::GetTop(Duration timeout, DoneCallback done) {
   auto on_reports = [this, done = std::move(done)](std::vector<pb::NodeReport> reports) mutable {
-    BuildTopReplyInBackground(loop_, dependencies_.copy.map(), std::move(reports),
+    BuildTopReplyInBackground(loop_, dependencies_.copy, std::move(reports),
                               guard_.Wrap(std::move(done)));
   };
   dependencies_.collector.Collect(ReportCollector::Detail::kShardLoads, timeout,

@@ -99,14 +99,15 @@ pb::TopReply BuildTopReply(const pb::StatusReply& status,
   return reply;
 }
 
-void BuildTopReplyInBackground(EventLoop& loop, const ClusterMap& map,
+void BuildTopReplyInBackground(EventLoop& loop, const MapCopy& copy,
                                std::vector<pb::NodeReport> reports,
                                absl::AnyInvocable<void(pb::ControlReply)> done) {
   const auto reply = std::make_shared<pb::ControlReply>();
-  pb::StatusReply status = BuildClusterStatus(map, reports);
+  pb::StatusReply status = BuildClusterStatus(copy, reports);
   loop.RunInBackground(
       BackgroundExecutor::kPlan,
-      [map, status = std::move(status), reports = std::move(reports), reply]() mutable {
+      [map = copy.map(), status = std::move(status), reports = std::move(reports),
+       reply]() mutable {
         *reply->mutable_top() = BuildTopReply(status, reports);
         AddTopPartitions(map, reports, *reply->mutable_top());
         reports.clear();  // The event loop destroys this task.

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "controller/cluster_map.h"
+#include "node/cluster_map/map_copy.h"
 #include "protocol/controller.pb.h"
 #include "runtime/event_loop.h"
 
@@ -16,8 +16,8 @@ pb::TopReply BuildTopReply(const pb::StatusReply& status,
                            const std::vector<pb::NodeReport>& reports);
 
 // Also lists the hottest partitions. That takes time in proportion to the routes, so it runs on a
-// background thread, with a copy of `map`.
-void BuildTopReplyInBackground(EventLoop& loop, const ClusterMap& map,
+// background thread, with its own copy of the map.
+void BuildTopReplyInBackground(EventLoop& loop, const MapCopy& copy,
                                std::vector<pb::NodeReport> reports,
                                absl::AnyInvocable<void(pb::ControlReply)> done);
 

@@ -90,6 +90,10 @@ void Follower::AppendEntries(const Message& append) {
       RIDGEWAY_COVER("raft.log_truncated");
       state_.log.TruncateFrom(index);
     }
+    if (entry.type == EntryType::kMembership) {  // The commit index is stored with it.
+      session_.matched_index = std::max(session_.matched_index, index - 1);
+      LearnCommitIndex(append.commit_index);
+    }
     state_.AppendEntry(entry);
   }
   session_.matched_index = std::max(session_.matched_index, index);

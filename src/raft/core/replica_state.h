@@ -168,6 +168,7 @@ class ReplicaState {
     std::string payload;  // Replaces that of `message`.
   };
 
+  void WriteCommitIndex();
   void SampleWrite(LogSequence sequence);
   void SendAfterWrite(LogSequence sequence, NodeId peer, const Message& message);
 

@@ -96,6 +96,7 @@ void ReplicaDirectory::HandleMessage(NodeId sender, const DiskVersion& disk_vers
   }
   HostedReplica* replica = FindReplica(message.group);
   if (replica != nullptr && HasLogOfEarlierIncarnation(replica->GetState(), message)) {
+    if (!host_.handler.AcceptsIncarnationFrom(sender)) return;
     RIDGEWAY_COVER("raft.earlier_incarnation_discarded");
     RemoveReplica(*std::exchange(replica, nullptr),
                   {.position = {.term = GetFirstTerm(GetIncarnation(message.term))}});
@@ -205,6 +206,9 @@ void ReplicaDirectory::HandleRemoval(HostedReplica& replica, NodeId sender,
       !replica.UpdateConsensus().PrepareToDiscardEntries(sender, removal.term, record)) {
     return;
   }
+  std::vector<LogPosition> history = record.term_boundaries;
+  history.push_back(record.position);
+  if (!host_.handler.AcceptsRemovalFrom(sender, state.group, history)) return;
   RIDGEWAY_COVER("raft.replica_removed");
   RemoveReplica(replica, std::move(record));
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "raft/history.h"
 #include "simulation/environment/simulator.h"
 
 namespace ridgeway {
@@ -133,6 +134,92 @@ TEST_F(NodeTrackerTest, LeaderThatLacksAppliedEntriesDoesNotReplaceARunningOne) 
   ASSERT_EQ(report_leader(1, /*term=*/2, /*term_start_index=*/50), 1);
   EXPECT_EQ(report_leader(other_node, /*term=*/900, /*term_start_index=*/50), 1);
   EXPECT_EQ(report_leader(other_node, /*term=*/3, /*term_start_index=*/51), other_node);
+}
+
+// Nodes 1 to 5 are members.
+class RecordedHistoryTest : public NodeTrackerTest {
+ protected:
+  RecordedHistoryTest() {
+    for (NodeId id = 1; id <= 5; ++id) {
+      pb::NodeRecord node;
+      node.set_id(id);
+      node.set_lifecycle(pb::NodeRecord::ACTIVE);
+      editor_.PutNode(node);
+    }
+  }
+
+  // No two results with different terms are from one history. The first voter leads.
+  static pb::GroupReport CreateGroupReport(uint64_t term, const std::vector<NodeId>& voters) {
+    pb::GroupReport report;
+    report.set_group(kFirstShard);
+    report.set_history(raft::EncodeHistory(std::vector<raft::LogPosition>{{term, 10}, {term, 50}}));
+    report.mutable_observation()->set_leader(voters.front());
+    report.mutable_observation()->set_term(term);
+    report.mutable_observation()->set_applied_index(50);
+    report.mutable_observation()->mutable_voters()->Assign(voters.begin(), voters.end());
+    return report;
+  }
+
+  // Returns the recorded term. Every node is down afterwards.
+  uint64_t SubmitGroupReport(const pb::GroupReport& report) {
+    Report(report.observation().leader(), report);
+    RunFor(60s);
+    return editor_.map().FindGroup(report.group())->observed().term();
+  }
+};
+
+TEST_F(RecordedHistoryTest, LaterTermReplacesVotersThatAreDownOnlyAfterTheirRemoval) {
+  SubmitGroupReport(CreateGroupReport(5, {2, 3, 1}));
+  EXPECT_EQ(SubmitGroupReport(CreateGroupReport(900, {1})), 5);
+  ASSERT_TRUE(tracker_.RemoveNode(2).ok());
+  EXPECT_EQ(SubmitGroupReport(CreateGroupReport(900, {1})), 5);
+  ASSERT_TRUE(tracker_.RemoveNode(3).ok());
+  EXPECT_EQ(SubmitGroupReport(CreateGroupReport(900, {1})), 900);
+}
+
+TEST_F(RecordedHistoryTest, LearnerMayHaveBecomeAVoter) {
+  pb::GroupReport report = CreateGroupReport(5, {1});
+  report.mutable_observation()->add_learners(2);
+  SubmitGroupReport(report);
+  EXPECT_EQ(SubmitGroupReport(CreateGroupReport(900, {1})), 5);
+}
+
+TEST_F(RecordedHistoryTest, ForkWithAllRecordedVotersNeedsThemToLackAQuorumWithoutIt) {
+  SubmitGroupReport(CreateGroupReport(5, {2, 3, 1}));
+  pb::GroupReport report = CreateGroupReport(900, {1, 2, 3, 4, 5});
+  report.add_lagging_voters(2);
+  report.add_lagging_voters(3);
+  EXPECT_EQ(SubmitGroupReport(report), 5);
+  report.mutable_lagging_voters()->RemoveLast();
+  EXPECT_EQ(SubmitGroupReport(report), 900);
+}
+
+TEST_F(RecordedHistoryTest, EarlierTermReplacesARecordedForkAfterItsRemoval) {
+  SubmitGroupReport(CreateGroupReport(900, {1}));
+  EXPECT_EQ(SubmitGroupReport(CreateGroupReport(5, {2, 3, 1})), 900);
+  ASSERT_TRUE(tracker_.RemoveNode(1).ok());
+  EXPECT_EQ(SubmitGroupReport(CreateGroupReport(5, {2, 3, 1})), 5);
+}
+
+TEST_F(RecordedHistoryTest, DeposedLeaderDoesNotReplaceTheRecordOfALostMajority) {
+  SubmitGroupReport(CreateGroupReport(6, {2, 3, 1}));
+  ASSERT_TRUE(tracker_.RemoveNode(2).ok());
+  ASSERT_TRUE(tracker_.RemoveNode(3).ok());
+  EXPECT_EQ(SubmitGroupReport(CreateGroupReport(5, {1, 2, 3})), 6);
+}
+
+TEST_F(RecordedHistoryTest, ControllerRecordsItsOwnTermAndNoLaterOne) {
+  pb::GroupReport fork_report = CreateGroupReport(900, {1});
+  pb::GroupReport own_report = CreateGroupReport(group_.GetTerm(), {2, 3, 1});
+  fork_report.set_group(kControllerGroup);
+  own_report.set_group(kControllerGroup);
+  pb::GroupRecord record;
+  record.set_id(kControllerGroup);
+  editor_.PutGroup(record);
+  EXPECT_EQ(SubmitGroupReport(fork_report), 0);
+  *record.mutable_observed() = fork_report.observation();  // As release 0.3.0 could.
+  editor_.PutGroup(record);
+  EXPECT_EQ(SubmitGroupReport(own_report), group_.GetTerm());
 }
 
 TEST_F(NodeTrackerTest, SilentNodeIsSuspectAndThenFailed) {

@@ -1,0 +1,228 @@
+// The intact voters are stopped or restarted while a fork runs.
+
+#include "shard/state/command_entry.h"
+#include "simulation/cluster/cluster_fixture.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+// A cluster grows from machine 0 to three machines. The fork is machine 0 with its earlier disk,
+// and is still a voter of the intact groups.
+class ForkRestartTest : public ClusterFixture {
+ protected:
+  static constexpr std::array<size_t, 2> kIntactIndexes = {1, 2};
+
+  void SetUp() override {
+    StartCluster({.node_count = 1});
+    simulator_.RunFor(1s);
+    image_ = cluster_->GetMachine(0).GetDisk().CopyImage();
+    FillDirectory("/data");
+    cluster_->AddNode();
+    cluster_->AddNode();
+  }
+
+  void WaitForGrowth() {
+    simulator_.RunFor(2s);
+    ASSERT_TRUE(cluster_->WaitUntilSettled());
+  }
+
+  void StartFork() {
+    cluster_->GetMachine(0).LosePower();
+    cluster_->GetMachine(0).GetDisk().RollBack(image_);
+    cluster_->StartNode(0);
+    simulator_.RunFor(2s);
+  }
+
+  void StartIntactNodes(Duration first_sync_latency) {
+    for (const size_t index : kIntactIndexes) {
+      DiskConditions& conditions = cluster_->GetMachine(index).GetDisk().GetConditions();
+      conditions.min_latency = first_sync_latency / 2;
+      conditions.max_latency = first_sync_latency;
+      cluster_->StartNode(index);
+    }
+    simulator_.RunFor(4s);
+    for (const size_t index : kIntactIndexes)
+      cluster_->GetMachine(index).GetDisk().GetConditions() = {};
+    simulator_.RunFor(6s);
+  }
+
+  void RestartIntactNodesBesideFork() {
+    WaitForGrowth();
+    for (const size_t index : kIntactIndexes) cluster_->GetMachine(index).Kill();
+    StartFork();
+    StartIntactNodes(1ms);
+  }
+
+  const raft::Group* FindGroup(size_t index, GroupId id) {
+    ClusterMember* member = cluster_->FindMember(index);
+    return member == nullptr ? nullptr : member->replicas().host().FindGroup(id);
+  }
+
+  bool AreIntactNodesVoters() {
+    for (const GroupId id : {kControllerGroup, kFirstShard}) {
+      for (const size_t index : kIntactIndexes) {
+        const raft::Group* group = FindGroup(index, id);
+        if (group == nullptr || group->GetMembership().voters.size() < 3) return false;
+      }
+    }
+    return true;
+  }
+
+  void ExpectIntactHistoryAfterForkStops() {
+    cluster_->GetMachine(0).Kill();
+    ReplaceClient();
+    ExpectFilledDirectory("/data");
+    EXPECT_EQ(Create("/after"), ErrorCode::kOk);
+  }
+
+  DiskImage image_;
+};
+
+class GracefulForkRestartTest : public ForkRestartTest {};
+
+TEST_P(GracefulForkRestartTest, ControllerKeepsVotersThatItsMapRecordsAsDown) {
+  WaitForGrowth();
+  for (const size_t index : kIntactIndexes) cluster_->StopNode(index);
+  simulator_.RunFor(2s);
+  StartFork();
+  StartIntactNodes(/*first_sync_latency=*/20ms * (1 + GetParam() % 16));
+
+  for (const size_t index : kIntactIndexes) {
+    for (const auto& [id, group] : cluster_->FindMember(index)->map_copy().map().groups())
+      EXPECT_THAT(group.observed().voters(), Contains(GetId(index))) << "group " << id;
+  }
+  pb::ControlRequest request;
+  request.mutable_status();
+  const Result<pb::ControlReply> reply = cluster_->ControlAt(1, request);
+  ASSERT_TRUE(reply.ok());
+  EXPECT_TRUE(reply->status().serving()) << reply->DebugString();
+  ExpectIntactHistoryAfterForkStops();
+}
+
+// The seed selects the sync latency.
+INSTANTIATE_TEST_SUITE_P(Seeds, GracefulForkRestartTest, testing::Range<uint64_t>(0, 16));
+
+TEST_P(ForkRestartTest, VotersThatCrashJustAfterTheyWereAddedKeepTheirLogs) {
+  ASSERT_TRUE(simulator_.RunUntil([this] { return AreIntactNodesVoters(); }, 10s));
+  simulator_.RunFor(5ms);
+  for (const size_t index : kIntactIndexes) cluster_->GetMachine(index).Kill();
+  StartFork();
+  StartIntactNodes(1ms);
+  for (const size_t index : kIntactIndexes) ASSERT_NE(FindGroup(index, kFirstShard), nullptr);
+  ExpectIntactHistoryAfterForkStops();
+}
+
+TEST_P(ForkRestartTest, RecoveryOfAShardOnTheForkDeletesNoIntactLog) {
+  RestartIntactNodesBesideFork();
+  pb::ShardCommand command;
+  command.mutable_begin_recovery()->set_incarnation(1);
+  raft::Host& fork_host = cluster_->FindMember(0)->replicas().host();
+  ASSERT_TRUE(fork_host.ReformGroup(kFirstShard, 1, EncodeCommandEntry(command), 0).ok());
+  simulator_.RunFor(10s);
+  ExpectIntactHistoryAfterForkStops();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ForkRestartTest, GetTestSeeds());
+
+// The first voters of one group of nine nodes are replaced, and return with their earlier disks.
+class ReplacedVotersForkTest : public ClusterFixture {
+ protected:
+  void SetUp() override { StartCluster({.node_count = 9}); }
+
+  void ReplaceVoters(const pb::GroupStatus& group) {
+    for (const NodeId node : group.replicas())
+      images_[GetIndex(node)] = cluster_->GetMachine(GetIndex(node)).GetDisk().CopyImage();
+    FillAllShards("/data");
+    for (const auto& [index, image] : images_) {
+      cluster_->GetMachine(index).LosePower();
+      simulator_.RunFor(30s);
+    }
+  }
+
+  void StartFork(Duration clock_offset = {}) {
+    std::vector<Address> fork_addresses;
+    std::vector<Address> intact_addresses = cluster_->GetAddresses();
+    for (const auto& [index, image] : images_) {
+      Machine& machine = cluster_->GetMachine(index);
+      std::erase(intact_addresses, fork_addresses.emplace_back(machine.GetAddress()));
+      machine.GetDisk().RollBack(image);
+      machine.JumpWallClock(clock_offset);
+    }
+    simulator_.GetNetwork().Partition(fork_addresses, intact_addresses);
+    for (const auto& [index, image] : images_) cluster_->StartNode(index);
+    simulator_.RunFor(5s);
+    simulator_.GetNetwork().Heal();
+    simulator_.RunFor(10s);
+  }
+
+  // Returns the shard that shares the fewest nodes with the controller.
+  pb::GroupStatus SelectShard() {
+    const pb::StatusReply status = GetStatus();
+    return *std::ranges::min_element(status.shards(), {}, [&](const pb::GroupStatus& shard) {
+      return std::ranges::count_if(shard.replicas(), [&](NodeId node) {
+        return std::ranges::count(status.controller().replicas(), node) > 0;
+      });
+    });
+  }
+
+  const pb::GroupObservation& GetRecord(GroupId id) {
+    return cluster_->FindMember(GetLeaderIndex(kControllerGroup))->map_copy().GetObservation(id);
+  }
+
+  void ExpectStatusWithoutIntactVotersToRefuseFork(Duration clock_offset) {
+    const pb::GroupStatus shard = SelectShard();
+    ReplaceVoters(shard);
+    std::vector<size_t> voter_indexes;
+    for (const NodeId node : GetRecord(shard.id()).voters())
+      voter_indexes.push_back(GetIndex(node));
+    // A restart of all voters skips to the term of the wall time.
+    for (const size_t index : voter_indexes) cluster_->GetMachine(index).Kill();
+    for (const size_t index : voter_indexes) cluster_->StartNode(index);
+    simulator_.RunFor(10s);
+    StartFork(clock_offset);
+    size_t seed_index = 0;
+    while (images_.contains(seed_index) || std::ranges::count(voter_indexes, seed_index) > 0)
+      ++seed_index;
+    for (const size_t index : voter_indexes) cluster_->GetMachine(index).Kill();
+    simulator_.RunFor(10s);
+
+    pb::ControlRequest request;
+    request.mutable_status();
+    const Result<pb::ControlReply> reply = cluster_->ControlAt(seed_index, request);
+    ASSERT_TRUE(reply.ok());
+    EXPECT_EQ(reply->status().shards(shard.id() - kFirstShard).leader(), kNoNode);
+    EXPECT_THAT(reply->status().warnings(), Contains(HasSubstr("only leader lacks the entry")));
+  }
+
+  std::map<size_t, DiskImage> images_;
+};
+
+TEST_P(ReplacedVotersForkTest, RevocationByTheControllerOfTheForkStopsNoIntactNode) {
+  ReplaceVoters(GetStatus().controller());
+  StartFork();
+  const size_t fork_index = images_.begin()->first;
+  pb::ControlRequest request;
+  for (const auto& [id, node] : cluster_->FindMember(fork_index)->map_copy().map().nodes()) {
+    if (!node.up()) request.mutable_revoke_nodes()->add_nodes(id);
+  }
+  ASSERT_THAT(request.revoke_nodes().nodes(), testing::Not(testing::IsEmpty()));
+  ASSERT_TRUE(cluster_->ControlAt(fork_index, request).ok());
+  simulator_.RunFor(10s);
+  EXPECT_THAT(cluster_->GetFatalErrors(), testing::IsEmpty());
+}
+
+TEST_P(ReplacedVotersForkTest, StatusDoesNotCountTheLeaderOfAForkWithALaterTerm) {
+  ExpectStatusWithoutIntactVotersToRefuseFork(/*clock_offset=*/0s);
+}
+
+TEST_P(ReplacedVotersForkTest, StatusDoesNotCountTheLeaderOfAForkWithAnEarlierTerm) {
+  ExpectStatusWithoutIntactVotersToRefuseFork(/*clock_offset=*/-600s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplacedVotersForkTest, GetTestSeeds());
+
+}  // namespace
+}  // namespace ridgeway::simulation
