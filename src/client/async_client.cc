@@ -205,7 +205,8 @@ void FinishUpdate(ClientCore& core, Call& call, const Reply& reply) {
   const bool is_plain = !request.extensions.Has(~kGarbageFenceExtension) && !request.size;
   if (is_plain && reply.error == ErrorCode::kIsDirectory && request.mtime_ns &&
       !request.has_locations && !IsRootPath(call.path)) {
-    return StartExtendedUpdate(core, call.path,
+    // A file may have replaced the directory, and `call.path` is canonical.
+    return StartExtendedUpdate(core, request.requires_directory ? call.path + '/' : call.path,
                                {.mtime_ns = request.mtime_ns, .if_version = request.if_version},
                                kAttributesExtension, std::move(call.entry_callback));
   }

@@ -15,6 +15,8 @@ Result<std::optional<uint64_t>> DecodeSealReply(const Call& call, const Reply& r
   Entry entry;
   if (!DecodeReplyEntry(reply.entry, entry)) return MakeMalformedReplyError(call);
   if (call.request.operation != Operation::kLookup) return entry.GetSealId();
+  if (call.request.requires_directory && !entry.is_directory())
+    return MakeCallError(call, {.error = ErrorCode::kNotDirectory});
   ByteReader reader(reply.payload);
   const uint64_t seal_id = reader.ReadVarint();
   if (!reader.ok()) return MakeMalformedReplyError(call);
