@@ -228,8 +228,8 @@ class AsyncClient(BaseClient[_Connection]):
     def watch_directory(self, path: Path, interval_s: float = 1.0,
                         timeout: float | None = None) -> AsyncWatch:
         """Await the result to take the first listing before the iteration starts."""
-        return AsyncWatch(lambda cursor: self._run_operation(_native.watch_directory, path, cursor,
-                                                             interval_s, timeout))
+        return AsyncWatch(lambda cursor, call_timeout: self._run_operation(
+            _native.watch_directory, path, cursor, interval_s, call_timeout), interval_s, timeout)
 
     async def get_statistics(self) -> Statistics:
         return await self._run_operation(AsyncBackend.get_statistics)

@@ -230,8 +230,8 @@ class Client(BaseClient[_native.BlockingBackend]):
 
         The iteration ends when it has waited `timeout` seconds for a change.
         """
-        return Watch(lambda cursor: _native.watch_directory(self._get_connection(), path, cursor,
-                                                            interval_s, timeout))
+        return Watch(lambda cursor, call_timeout: _native.watch_directory(
+            self._get_connection(), path, cursor, interval_s, call_timeout), interval_s, timeout)
 
     def get_statistics(self) -> Statistics:
         """Returns the counts of requests, retries and redirects."""
