@@ -1,9 +1,16 @@
+#include "base/attribute_block.h"
 #include "base/injected_bug.h"
 #include "namespace/operations/write_executor.h"
 #include "namespace/quota.h"
 #include "namespace/shared_files.h"
 
 namespace ridgeway {
+
+bool HasInheritableAttributes(const Entry& entry) {
+  using enum AttributeFields::Flag;
+  return AttributeFields::ParseValid(entry.attribute_block)
+      .Has(kMode | kUid | kGid | kUserAttributes);
+}
 
 WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironment& environment) {
   const bool is_mkdir = request.operation == Operation::kMkdir;
@@ -14,6 +21,10 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
   }
   if (source_.is_directory()) return Finish(ErrorCode::kIsDirectory);
   const bool has_attributes = request.extensions.Has(kAttributesExtension);
+  if (environment.refuses_attribute_loss && !has_attributes && source_.exists &&
+      HasInheritableAttributes(attributes)) {
+    return Finish(ErrorCode::kPermissionDenied);
+  }
   if (has_attributes && request.if_version) {
     if (const ErrorCode error = CheckSourceFile(request); error != ErrorCode::kOk)
       return Finish(error);

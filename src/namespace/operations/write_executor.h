@@ -26,7 +26,15 @@ struct WriteEnvironment {
   bool refuses_longer_names = false;     // The memory reserve for renames is exhausted.
   bool refuses_wider_locations = false;  // Those that take more bytes. Set with `space_exhausted`.
   bool refuses_rewrites = false;         // MemoryBudget::write_bytes is exhausted.
+  bool refuses_attribute_loss = false;   // For a create: see HasInheritableAttributes.
 };
+
+// Of WriteEnvironment::refuses_attribute_loss.
+inline constexpr uint32_t kAttributeLossFeatureVersion = 7;
+
+// True if `entry` has a mode, an owner or user attributes. A client below kAttributeFeatureVersion
+// cannot see them, so its create must not replace such a file.
+bool HasInheritableAttributes(const Entry& entry);
 
 struct WriteOutcome {
   enum class Kind : uint8_t {

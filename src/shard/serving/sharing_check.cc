@@ -2,6 +2,7 @@
 
 #include "base/attribute_block.h"
 #include "base/path.h"
+#include "namespace/operations/write_executor.h"
 #include "namespace/shared_files.h"
 
 namespace ridgeway {
@@ -29,6 +30,13 @@ bool ReleasesSharedLocations(const Namespace& name_space, const Request& request
   }
 }
 
+bool IsFileWithAttributes(const Namespace& name_space, std::string_view path) {
+  if (IsRootPath(path)) return false;
+  EntrySlot slot;
+  name_space.FindEntry(path, slot);
+  return slot.exists && !slot.is_directory() && HasInheritableAttributes(slot.entry.attributes);
+}
+
 }  // namespace
 
 std::string_view FindSharingRefusal(const Namespace& name_space, const ClientOrigin& origin,
@@ -37,6 +45,13 @@ std::string_view FindSharingRefusal(const Namespace& name_space, const ClientOri
       ReleasesSharedLocations(name_space, request)) {
     return "the file shares its data with other files, which a client of release 0.2.0 cannot see; "
            "upgrade the client";
+  }
+  if (origin.feature_version < kAttributeFeatureVersion &&
+      request.operation == Operation::kCreate && request.replace &&
+      !request.extensions.Has(kAttributesExtension) &&
+      IsFileWithAttributes(name_space, request.path)) {
+    return "the replacement would drop the file's mode, owner or user attributes, which a client "
+           "of release 0.2.0 cannot see; upgrade the client";
   }
   if (request.extensions.flags != 0 && origin.principal->role != Role::kAdmin &&
       !name_space.store().garbage_queue().is_enabled() && SetsSharedFlag(request) &&

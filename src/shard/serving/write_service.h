@@ -111,6 +111,7 @@ class WriteService {
   void ProbeRename(PendingWrite& write, std::string_view encoded, const EntrySlot& source);
 
   void RestoreRequest(const PendingWrite& write);
+  bool RefusesAttributeLoss(const PendingWrite& write) const;
   void Propose(PendingWrite& write, std::string_view encoded, bool refuse_on_conflict,
                const PreparedDestination& destination = {}, bool has_remote_entries = false,
                ErrorCode probed_error = ErrorCode::kOk);

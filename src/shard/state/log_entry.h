@@ -26,7 +26,8 @@ struct WriteBatchHeader {
     kRefusesWiderLocations = 256,
     kRefusesRewrites = 512,
     kHasCredentials = 1024,
-    kFirstUnknownFlag = 2048
+    kRefusesAttributeLoss = 2048,
+    kFirstUnknownFlag = 4096
   };
 
   WriteEnvironment environment;
@@ -51,6 +52,7 @@ struct WriteBatchHeader {
             (environment.refuses_longer_names ? kRefusesLongerNames : 0) |
             (environment.refuses_wider_locations ? kRefusesWiderLocations : 0) |
             (environment.refuses_rewrites ? kRefusesRewrites : 0) |
+            (environment.refuses_attribute_loss ? kRefusesAttributeLoss : 0) |
             (has_probed_error ? kHasProbedError : 0) | (has_credentials ? kHasCredentials : 0),
         entry);
     AppendVarint(queue_delay_ms, entry);
@@ -68,6 +70,7 @@ struct WriteBatchHeader {
     environment.refuses_longer_names = (flags & kRefusesLongerNames) != 0;
     environment.refuses_wider_locations = (flags & kRefusesWiderLocations) != 0;
     environment.refuses_rewrites = (flags & kRefusesRewrites) != 0;
+    environment.refuses_attribute_loss = (flags & kRefusesAttributeLoss) != 0;
     return {environment,
             (flags & kRefuseOnConflict) != 0,
             static_cast<uint32_t>(reader.ReadVarint()),
