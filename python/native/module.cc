@@ -13,6 +13,7 @@
 #include "native/conversion.h"
 #include "native/descriptions.h"
 #include "native/entry_type.h"
+#include "native/links.h"
 #include "native/scan.h"
 
 namespace ridgeway::python {
@@ -388,6 +389,7 @@ PYBIND11_MODULE(_native, module) {
   BindScan(module);
   BindChanges(module);
   BindDescriptions(module);
+  BindLinks(module);
 }
 
 }  // namespace ridgeway::python

@@ -10,6 +10,7 @@ from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Any
 
+from ridgeway._arrow_links import adapt_arrow_listings
 from ridgeway._wrappers import find_wrapped_ridgeway
 
 _MODULE_NAME = "pyarrow.fs"
@@ -62,6 +63,7 @@ def _adapt_module(module: ModuleType) -> None:
     """Replaces what copy_files calls, since the program may already have imported that name."""
     for name in vars(module).keys() & {"_copy_files", "_copy_files_selector"}:
         setattr(module, name, functools.partial(_copy_checked, getattr(module, name)))
+    adapt_arrow_listings(module)
 
 
 class _AdaptingFinder:

@@ -15,14 +15,14 @@ from typing import Any, NamedTuple
 from fsspec.core import get_compression
 from fsspec.implementations.cached import (CachingFileSystem, SimpleCacheFileSystem,
                                            WholeFileCacheFileSystem)
-from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.spec import AbstractFileSystem
 
 from ridgeway._cache_writer import HAS_WRITE_CACHE, CacheEntry, CacheWriter
 from ridgeway._call_stack import is_called_by_zip_file_system
+from ridgeway._links import MISSING_PATH_ERRNOS
 from ridgeway._transaction import PendingFiles, Transaction
 from ridgeway._wrappers import (create_uncommitted_append_error, delegate_method,
-                                find_wrapped_ridgeway, list_layers)
+                                find_wrapped_ridgeway, list_layer_paths, list_layers)
 from ridgeway._writers import FileWriter, adapt_codecs, open_writer
 
 _MAX_DOWNLOAD_ATTEMPT_COUNT = 3
@@ -80,12 +80,10 @@ def _select_transactions(cache: AbstractFileSystem) -> list[Transaction]:
 
 def _resolve_path(cache: AbstractFileSystem, path: str) -> tuple[str, list[CacheEntry]]:
     """Returns Ridgeway's path for `path`, and its entry in each whole-file cache of the chain."""
-    entries = []
-    for layer in list_layers(cache):
-        path = (layer._join if isinstance(layer, DirFileSystem) else layer._strip_protocol)(path)
-        if isinstance(layer, WholeFileCacheFileSystem):
-            entries.append(CacheEntry(layer, path))
-    return path, entries
+    paths = list_layer_paths(cache, path)
+    return paths[-1], [CacheEntry(layer, layer_path)
+                       for layer, layer_path in zip(list_layers(cache), paths)
+                       if isinstance(layer, WholeFileCacheFileSystem)]
 
 
 def _list_writers(pending_groups: list[PendingFiles], path: str) -> list[FileWriter]:
@@ -109,17 +107,16 @@ def _open_cache_writer(cache: AbstractFileSystem, path: str, mode: str, block_si
     adapt_codecs()
     pending_groups = [group for transaction in _select_transactions(cache)
                       if joins_transaction and (group := transaction.find_pending_files())]
+    path, entry = file_system._resolve_written_path(path, mode)
     predecessor = contents = None
-    if "x" in mode:
-        file_system._check_missing(path)
-    elif "w" not in mode:
+    if "x" not in mode and "w" not in mode:
         predecessor = next(iter(_list_writers(pending_groups, path)), None)
         if predecessor is None:
-            if "r" in mode or file_system.exists(path):
-                contents = file_system._get_contents(path)
+            if "r" in mode or entry is not None:
+                contents = file_system._create_contents(path, entry)
         elif not (isinstance(predecessor, CacheWriter) and predecessor.is_complete()):
             raise create_uncommitted_append_error(path)
-    writer = CacheWriter(file_system, path, mode, autocommit and not pending_groups, entries)
+    writer = CacheWriter(file_system, path, entry, mode, autocommit and not pending_groups, entries)
     if isinstance(predecessor, CacheWriter):
         writer.copy_from_predecessor(predecessor)
     elif contents is not None:
@@ -167,13 +164,25 @@ def _close_files(cache: AbstractFileSystem, files: list[Any]) -> None:
         file.close()
 
 
+def _find_written_path(cache: AbstractFileSystem, path: str) -> str:
+    """Returns the path that a writer of `path` has. A path that no writer can have is kept."""
+    path = _resolve_path(cache, path)[0]
+    try:
+        return list_layers(cache)[-1]._follower.resolve(path)[0]
+    except OSError as error:
+        if error.errno not in MISSING_PATH_ERRNOS:
+            raise
+        return path
+
+
 def _adapt_check_file(check_file: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(check_file)
     def find_local_file(cache: AbstractFileSystem, path: str) -> Any:
         """A transaction reads its own writes from their staging files."""
         if find_wrapped_ridgeway(cache) is not None and (selected := _select_transactions(cache)):
-            writers = _list_writers([transaction.find_readable_files() for transaction in selected],
-                                    _resolve_path(cache, path)[0])
+            groups = [transaction.find_readable_files() for transaction in selected]
+            writers = (_list_writers(groups, _find_written_path(cache, path))
+                       if any(group.files for group in groups) else [])
             writer = next((candidate for candidate in writers if candidate.closed), None)
             if isinstance(writer, CacheWriter):
                 details = {"original": path, "fn": writer.name, "blocks": True}

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple, NoReturn
 from fsspec.implementations import cached
 from fsspec.spec import AbstractFileSystem
 
+from ridgeway import Entry
 from ridgeway._new_object import StagedObject
 from ridgeway._writers import FileWriter
 
@@ -35,11 +36,11 @@ class CacheWriter(FileWriter):
 
     _object: StagedObject
 
-    def __init__(self, file_system: AbstractFileSystem, path: str, mode: str, autocommit: bool,
-                 cache_entries: list[CacheEntry]) -> None:
+    def __init__(self, file_system: AbstractFileSystem, path: str, entry: Entry | None, mode: str,
+                 autocommit: bool, cache_entries: list[CacheEntry]) -> None:
         """`cache_entries` has one item for each cache of a chain, from the outermost."""
         store = file_system.object_store
-        super().__init__(file_system, store, path, mode, autocommit)
+        super().__init__(file_system, store, path, entry, mode, autocommit)
         cache = cache_entries[0].cache
         self.cache_entries = cache_entries
         self.keeps_cached_copy = HAS_WRITE_CACHE and not cache.compression

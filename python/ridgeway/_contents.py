@@ -18,11 +18,11 @@ from ridgeway.object_store import ObjectStore
 _COMPARED_BYTE_COUNT = 65536
 
 # A mount changes this user attribute with each overwrite, which may keep the size and the time.
-_GENERATION_ATTRIBUTE = "ridgeway.generation"
+GENERATION_ATTRIBUTE = "ridgeway.generation"
 
 
 def _identify_bytes(entry: Entry) -> tuple[object, ...]:
-    generation = (entry.user_attributes or {}).get(_GENERATION_ATTRIBUTE)
+    generation = (entry.user_attributes or {}).get(GENERATION_ATTRIBUTE)
     return entry.id, entry.size, entry.mtime_ns, generation
 
 
@@ -48,6 +48,10 @@ class Contents:
         self._layout = entry.layout
         self._object_sizes = {0: entry.size} if len(self._locations) == 1 else {}
         self._copy_index = 0  # Of the last copy that could be read.
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Each unpickled follower would open a client. FileReader sets its file system's."""
+        return {**vars(self), "_follower": None}
 
     def read_range(self, start: int | None, end: int | None) -> bytes:
         """`start` and `end` are the bounds of a slice."""
@@ -106,6 +110,8 @@ class Contents:
                                  f"from offset {start} to {end}", self._path) from last_error
 
     def _read_concatenation(self, start: int, end: int) -> bytes:
+        if self._locations and end > self._get_object_size(0):
+            self._check_total_size()
         parts = []
         offset = 0
         for index, location in enumerate(self._locations):
@@ -117,6 +123,17 @@ class Contents:
                                                     min(end - offset, size)))
             offset += size
         return b"".join(parts)
+
+    def _check_total_size(self) -> None:
+        """Any object may be the short one, so only the first has a known offset then."""
+        total_bytes = 0
+        for index in range(len(self._locations)):
+            total_bytes += self._get_object_size(index)
+            if total_bytes >= self.entry.size:
+                return
+        self._object_sizes.clear()  # The store may be repaired.
+        raise OSError(errno.EIO, f"the file's objects have {total_bytes} bytes, expected "
+                                 f"{self.entry.size}", self._path)
 
     def _read_stripes(self, start: int, end: int, stripe_bytes: int) -> bytes:
         """Reads one range of each object."""
@@ -170,6 +187,7 @@ class FileReader(AbstractBufferedFile):
     def __init__(self, file_system: AbstractFileSystem, path: str, contents: Contents,
                  details: dict[str, Any], options: dict[str, Any]) -> None:
         self._contents = contents
+        contents._follower = file_system._follower
         self._options = options
         self.details = details
         super().__init__(file_system, path, "rb", **{**options, "size": contents.entry.size})

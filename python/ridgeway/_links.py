@@ -1,47 +1,80 @@
-"""Reads and writes that follow symbolic links, for the fsspec file system."""
+"""The one place at which the fsspec file system resolves symbolic links."""
 
 from __future__ import annotations
 
-import contextlib
+import errno
 import functools
 import itertools
-import posixpath
-from collections.abc import Callable, Iterator
-from typing import TypeVar
+from collections.abc import Callable, Collection, Iterator
+from typing import List, TypeVar
 
-from ridgeway import Client, Entry
-from ridgeway._errors import is_refusal
+from ridgeway import Client, Entry, _native
+from ridgeway._errors import create_error, is_refusal
 
 Item = TypeVar("Item")
 
+# The errors that prove that a path does not exist. fsspec's base class treats every OSError as one
+# of these, an unavailable shard included.
+MISSING_PATH_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG, errno.ELOOP)
+
+# A link in the trash fails with EINVAL: its target is not defined there.
+DANGLING_LINK_ERRNOS = (*MISSING_PATH_ERRNOS, errno.EINVAL)
+
+
+def create_missing_path_error(path: str) -> OSError:
+    return create_error("not_found", "no such file or directory", path)
+
 
 class LinkFollower:
-    """A path without a link costs no further request, unless it fails with NotADirectoryError."""
+    """A path without a link takes one lookup."""
 
     def __init__(self, client: Client) -> None:
         self._client = client
 
-    def look_up_link(self, path: str) -> Entry:
-        """Follows the links of all components but the last, as lstat does."""
-        try:
-            return self._client.lookup(path)
-        except NotADirectoryError as error:
-            if not is_refusal(error):
-                raise
-        parent, _, name = path.rpartition("/")
-        return self._client.lookup(f"{self._client.resolve_path(parent + '/')}/{name}")
+    def resolve(self, path: str, follows_last_link: bool = True) -> tuple[str, Entry | None]:
+        """Returns the path without links, and its entry. Only not_found gives the entry None.
 
-    def follow_link(self, path: str, entry: Entry) -> Entry:
-        """`entry` is the result of look_up_link(path)."""
-        while entry._has_attributes and entry.link_target is not None:
-            entry = self._client.lookup(self._client.resolve_path(path))
-        return entry
+        Any number of the last components of the returned path may then be missing.
+        """
+        return _native.resolve_links(self._client._get_connection(), path, follows_last_link)
+
+    def resolve_existing(self, path: str, follows_last_link: bool = True) -> tuple[str, Entry]:
+        resolved_path, entry = self.resolve(path, follows_last_link)
+        if entry is None:
+            raise create_missing_path_error(path)
+        return resolved_path, entry
+
+    def resolve_ancestors(self, paths: List[str]) -> List[str]:
+        """Returns the paths that unlink(2) or rename(2) would change. Takes one batch."""
+        resolved_paths = []
+        for result in _native.resolve_links_of_many(self._client._get_connection(), paths, False):
+            if isinstance(result, OSError):
+                raise result
+            resolved_paths.append(result[0])
+        return resolved_paths
+
+    def find_targets(self, paths: List[str],
+                     ignored_errnos: Collection[int] = ()) -> List[Entry | None]:
+        """Takes one batch. A path that is missing, or that has an ignored error, gives None."""
+        targets = []
+        for result in _native.resolve_links_of_many(self._client._get_connection(), paths, True):
+            if isinstance(result, OSError) and result.errno not in ignored_errnos:
+                raise result
+            targets.append(None if isinstance(result, OSError) else result[1])
+        return targets
 
     def lookup(self, path: str) -> Entry:
-        return self.follow_link(path, self.look_up_link(path))
+        return self.resolve_existing(path)[1]
 
     def resolve_path(self, path: str) -> str:
-        return self._client.resolve_path(path)
+        return self.resolve_existing(path)[0]
+
+    def sum_sizes(self, directory: str) -> int:
+        """The shards sum the files below `directory`. A link counts with its target's size."""
+        size_bytes, link_paths = next(self.scan_directory(directory, lambda root: iter([
+            _native.sum_sizes_and_list_links(self._client._get_connection(), root)])))
+        targets = self.find_targets(link_paths, DANGLING_LINK_ERRNOS)
+        return size_bytes + sum(target.size for target in targets if target is not None)
 
     def list(self, path: str, prefix: str = "") -> Iterator[Entry]:
         if not prefix:
@@ -56,39 +89,4 @@ class LinkFollower:
         except NotADirectoryError as error:
             if not is_refusal(error):
                 raise
-        return scan(self._client.resolve_path(path))
-
-    def resolve_written_path(self, path: str, is_exclusive: bool) -> tuple[str, Entry | None]:
-        """Returns the path that open(2) would write, and its entry if that is known to exist."""
-        try:
-            entry = self._client.lookup(path)
-        except NotADirectoryError:
-            parent, name = posixpath.split(path)
-            with contextlib.suppress(NotADirectoryError):
-                if (resolved := self._resolve_new_path(parent)) != parent:
-                    return self.resolve_written_path(posixpath.join(resolved, name), is_exclusive)
-            return path, None
-        except OSError:  # `close` reports a lasting error. A finalizer then replaces no data.
-            return path, None
-        if is_exclusive or entry.link_target is None:
-            return path, entry
-        return self.resolve_written_path(self._resolve_new_path(path), is_exclusive)
-
-    def _resolve_new_path(self, path: str) -> str:
-        """As resolve_path, but the last components of the result may be missing."""
-        with contextlib.suppress(FileNotFoundError):
-            return self._client.resolve_path(path)
-        parent, name = posixpath.split(path)
-        parent = self._resolve_new_path(parent)
-        path = posixpath.join(parent, name)
-        try:
-            target = self._client.lookup(path).link_target
-        except FileNotFoundError:
-            return path
-        if target is None:
-            return path
-        path = "/" if target.startswith("/") else parent
-        for name in filter(lambda name: name not in ("", "."), target.split("/")):
-            path = (posixpath.dirname(path) if name == ".."
-                    else self._resolve_new_path(posixpath.join(path, name)))
-        return path
+        return scan(self.resolve_path(path))

@@ -12,6 +12,7 @@ from ridgeway._appends import read_blocks
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._new_object import NewObject
+from ridgeway._overwrites import get_inherited_attributes
 from ridgeway.object_store import ObjectStore
 
 # The service refuses a new entry with these errors, but may still accept an update.
@@ -49,7 +50,7 @@ def _create_trashed_file(client: Client, path: str, entry: Entry, copy: NewObjec
     try:
         with copy.guard_publication():
             client.create(posixpath.join(directory, name), entry.size, copy.locations,
-                          entry.mtime_ns)
+                          entry.mtime_ns, **get_inherited_attributes(entry))
     except OSError:
         with contextlib.suppress(OSError):
             client.remove_tree(directory, permanent=True)

@@ -22,6 +22,15 @@ def list_layers(file_system: AbstractFileSystem) -> list[AbstractFileSystem]:
     return layers
 
 
+def list_layer_paths(file_system: AbstractFileSystem, path: str) -> list[str]:
+    """Returns the path that each of list_layers(file_system) uses for the caller's `path`."""
+    paths = []
+    for layer in list_layers(file_system):
+        path = (layer._join if isinstance(layer, DirFileSystem) else layer._strip_protocol)(path)
+        paths.append(path)
+    return paths
+
+
 def find_wrapped_ridgeway(wrapper: AbstractFileSystem) -> AbstractFileSystem | None:
     file_system = list_layers(wrapper)[-1]
     return file_system if getattr(file_system, "protocol", None) == "ridgeway" else None

@@ -71,6 +71,7 @@ class WriteOrder:
         file = _tracked_files.get(key)
         if file is None or not file.has_contents_of(entry):
             file = _tracked_files[key] = TrackedFile(key[1], entry)
+        file.entry = entry  # The contents are equal, but the version may be newer.
         self.file = file
         self.appended_bytes = 0  # At the end of the file, from writers that were opened later.
         # `writer.written_bytes` at the last overwrite by a later and by a closed earlier writer.

@@ -6,9 +6,9 @@ import contextlib
 import errno
 import functools
 import io
-import posixpath
 import secrets
 import sys
+import tarfile
 import threading
 import warnings
 from collections.abc import Callable, Iterator
@@ -32,8 +32,9 @@ from ridgeway._call_stack import (find_wrapper_exception, is_below_finalizer,
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._finalizers import call_after_other_finalizers
-from ridgeway._links import LinkFollower
 from ridgeway._new_object import NewObject
+from ridgeway._overwrites import (create_file, get_inherited_attributes, overwrite_file,
+                                  replace_file)
 from ridgeway._replaced_files import preserve_file
 from ridgeway._unclosed_writers import open_writers
 from ridgeway._wrappers import create_open_file_error
@@ -91,6 +92,21 @@ def adapt_open_file() -> None:
     OpenFile.__enter__, OpenFile.close = enter_open_file, close_open_file
 
 
+def adapt_tar_file() -> None:
+    """A TarFile whose block fails makes no call on its `fileobj`, and leaves it to a finalizer."""
+    exit_block = tarfile.TarFile.__exit__
+
+    @functools.wraps(exit_block)
+    def exit_tar_block(archive: tarfile.TarFile, exception_type: Any, *details: Any) -> None:
+        file: object = archive.fileobj
+        if (exception_type is not None and isinstance(file, FileWriter)
+                and not getattr(archive, "closed")):
+            file.has_failed_tar_block = True
+        exit_block(archive, exception_type, *details)
+
+    setattr(tarfile.TarFile, "__exit__", exit_tar_block)
+
+
 class FileWriter(io.BufferedIOBase):
     """Writes one new object, and then gives it the file's name with one write to the service.
 
@@ -99,14 +115,16 @@ class FileWriter(io.BufferedIOBase):
     the object to the parent.
     """
 
-    def __init__(self, file_system: AbstractFileSystem, store: ObjectStore, path: str, mode: str,
-                 autocommit: bool) -> None:
+    def __init__(self, file_system: AbstractFileSystem, store: ObjectStore, path: str,
+                 entry: Entry | None, mode: str, autocommit: bool) -> None:
+        """`path` has no link, and `entry` is its present file."""
         self.fs = file_system
         self.path = path
         self.mode = mode
         self.autocommit = autocommit
         self.committed_version: int | None = None
         self.has_last_write_failed = False  # Or it was the end of a wrapper's failed block.
+        self.has_failed_tar_block = False  # Since the last write.
         self._object = NewObject(store, file_system.client)
         self._output: Any = self._object  # Or a compressor that writes to it.
         self.written_bytes = 0
@@ -128,7 +146,6 @@ class FileWriter(io.BufferedIOBase):
         self._opening_thread = threading.current_thread()
         self.is_unclosed = False  # The program has left it to a finalizer or to the exit.
         self._former_file_description: str | None = None
-        self.path, entry = LinkFollower(file_system.client).resolve_written_path(path, "x" in mode)
         self.order = WriteOrder(self, entry)
         self.order.file.writers[self] = None
         self._is_finished = False
@@ -221,7 +238,7 @@ class FileWriter(io.BufferedIOBase):
         self._check_open()  # In a forked child, a thread that no longer exists may hold the lock.
         with self._get_lock():
             self._check_open()
-            self.has_last_write_failed = True
+            self.has_last_write_failed, self.has_failed_tar_block = True, False
             data = data if isinstance(data, bytes) else memoryview(data).tobytes()
             with self._discard_on_error():
                 self._output.write(data)
@@ -424,8 +441,12 @@ class FileWriter(io.BufferedIOBase):
         version = self._get_expected_version()
         if self.is_unclosed:
             return self._store_unclosed_entry(locations, version)
+        if version is None and "w" in self.mode:
+            with self._object.guard_publication():
+                return overwrite_file(self.fs.client, self.path, self._object.tell(), locations,
+                                      self.order.file.entry)
         if version is None:
-            return self._create_entry(self.path, locations, replace="w" in self.mode)
+            return self._create_entry(self.path, locations)
         all_locations = self._kept.locations + locations
         layout = "concatenation" if len(all_locations) > 1 else None
         try:
@@ -459,26 +480,16 @@ class FileWriter(io.BufferedIOBase):
         self._copied_bytes += self._kept.size
         self._kept = KeptPrefix([], 0)
 
-    def _create_entry(self, path: str, locations: list[Location], replace: bool = False) -> Entry:
-        client = self.fs.client
-        former = self.order.file.entry if replace else None
-        inherited = {name: getattr(former, name, None) for name in ("mode", "uid", "gid")}
-        create = functools.partial(client.create, path, self._object.tell(), locations,
-                                   replace=replace, **inherited)
+    def _create_entry(self, path: str, locations: list[Location], **attributes: Any) -> Entry:
         with self._object.guard_publication():
-            try:
-                return create()
-            except FileNotFoundError as error:
-                if not is_refusal(error):
-                    raise
-                client.mkdir(posixpath.dirname(path), parents=True, exist_ok=True)
-                return create()
+            return create_file(self.fs.client, path, self._object.tell(), locations, **attributes)
 
     def _store_unclosed_entry(self, locations: list[Location], version: int | None) -> Entry:
         """Replaces only contents that this process knows, and that it has preserved."""
         path = self.order.file.path or self.path
         merged = NewObject(self.fs.object_store, self.fs.client)
         is_entry_sent = False
+        contents = None
         try:
             self._copy_kept_prefix(locations)
             contents = self.fs._get_contents(path) if self.fs.exists(path) else None
@@ -497,13 +508,18 @@ class FileWriter(io.BufferedIOBase):
                                                               path, contents)
             is_entry_sent = True
             with (merged if merged.locations else self._object).guard_publication():
-                entry = self.fs.client.update(path, size, merged.locations or locations,
-                                              if_version=contents.entry.version)
+                if contents.entry.layout and "w" in self.mode:  # An update would keep it.
+                    entry = replace_file(self.fs.client, path, size, merged.locations or locations,
+                                         contents.entry)
+                else:
+                    entry = self.fs.client.update(path, size, merged.locations or locations,
+                                                  if_version=contents.entry.version)
         except OSError as error:
             if is_entry_sent and not is_refusal(error):
                 raise
             merged.delete_object()
-            description = self._store_sibling(path, locations)
+            description = self._store_sibling(
+                path, locations, contents.entry if contents else self.order.file.entry)
             raise OSError(errno.EIO, f"the unclosed file is {description}, because it cannot "
                           "safely replace the existing one", path) from error
         if merged.locations:
@@ -512,6 +528,8 @@ class FileWriter(io.BufferedIOBase):
         return entry
 
     def _check_replaceable(self, entry: Entry | None, version: int | None) -> None:
+        if self.has_failed_tar_block and entry is not None and entry.size:
+            raise OSError(errno.ECANCELED, "the block of the file's TarFile has failed", self.path)
         former_bytes = (entry.size if entry else 0) - self.order.appended_bytes
         if (not self.order.file.has_contents_of(entry) or self.order.overwritten_offset is not None
                 or min(former_bytes, self.order.appended_bytes) < 0  # A cache's writer truncated.
@@ -536,11 +554,11 @@ class FileWriter(io.BufferedIOBase):
         yield from self._read_own_blocks(locations, self._copied_bytes)
         yield from read_blocks(contents.read_range, append_offset, contents.entry.size)
 
-    def _store_sibling(self, path: str, locations: list[Location]) -> str:
-        """Returns a description of where the bytes are."""
+    def _store_sibling(self, path: str, locations: list[Location], model: Entry | None) -> str:
+        """Returns a description of where the bytes are. They get the attributes of `model`."""
         sibling_path = f"{path}.unclosed-{secrets.token_hex(4)}"
         try:
-            self._create_entry(sibling_path, locations)
+            self._create_entry(sibling_path, locations, **get_inherited_attributes(model))
         except OSError as error:
             return f"kept only in the objects {locations} ({error})"
         return f"stored as {sibling_path!r}"

@@ -14,7 +14,8 @@ import operator
 import os
 import posixpath
 import re
-from collections.abc import Callable, Iterable, Iterator
+import weakref
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import PurePosixPath
 from typing import Any
 
@@ -26,22 +27,24 @@ from ridgeway._cache_files import adapt_cache_files, download_cached_copy
 from ridgeway._call_stack import find_wrapper_exception, is_called_by_cache_download
 from ridgeway._contents import Contents, FileReader
 from ridgeway._errors import is_refusal
-from ridgeway._links import LinkFollower
+from ridgeway._links import (DANGLING_LINK_ERRNOS, MISSING_PATH_ERRNOS, LinkFollower,
+                             create_missing_path_error)
+from ridgeway._native import check_write
 from ridgeway._native import describe_entry as _describe_entry
 from ridgeway._native import describe_listing
 from ridgeway._transaction import Transaction
 from ridgeway._traversal import Traversal
 from ridgeway._wrappers import adapt_wrapper_transactions, create_uncommitted_append_error
 from ridgeway._write_order import record_move
-from ridgeway._writers import FileWriter, adapt_codecs, adapt_open_file, open_writer
+from ridgeway._writers import (FileWriter, adapt_codecs, adapt_open_file, adapt_tar_file,
+                               open_writer)
 from ridgeway.object_store import FsspecObjectStore, ObjectStore
 
 # Before 2023.9, find omits its root, and expand_path may pass a maxdepth of 0 that stands for 1.
 _IS_LEGACY_FSSPEC = [int(part) for part in re.findall(r"\d+", fsspec.__version__)] < [2023, 9]
 
-# The errors that prove that a path does not exist. The base class treats every OSError as one of
-# these, an unavailable shard included.
-_MISSING_PATH_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG, errno.ELOOP)
+# As in LocalFileSystem, a listing gives such a link the size 0.
+_UNREADABLE_TARGET_ERRNOS = (*DANGLING_LINK_ERRNOS, errno.EACCES)
 
 _MAX_CACHED_STORE_OBJECT_COUNT = 16
 
@@ -57,6 +60,10 @@ _RELATIVE_LOCAL_URL = re.compile(r"((?:\A|::)(?:file|local)://)(?![/~])")
 
 # An empty, "." or ".." component, or a character class that contains a slash.
 _IRREGULAR_COMPONENT = re.compile(r"/\.{0,2}(/|\Z)|\[!?\]?[^]]*/")
+
+
+# The clients of the unpickled instances that fsspec does not cache, such as one for each reader.
+_unpickled_clients: weakref.WeakValueDictionary[object, Client] = weakref.WeakValueDictionary()
 
 
 def _compile_glob(pattern: str) -> re.Pattern[str]:
@@ -153,8 +160,11 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
     def __setstate__(self, cluster: tuple[int, int]) -> None:
         """The instance may come from fsspec's cache, with a client that has started to work."""
         if self.client._get_cluster() is None:
-            client = copy.copy(self.client)
-            client.__setstate__(cluster)
+            key = (self.client._config_path, self.client._timeout, cluster)
+            client = _unpickled_clients.get(key)
+            if client is None or client._connection is None:
+                client = _unpickled_clients[key] = copy.copy(self.client)
+                client.__setstate__(cluster)
             self.client = client
 
     def start_transaction(self) -> Transaction:
@@ -178,19 +188,46 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         """Describes the target of a symbolic link, whereas a listing describes the link."""
         path = self._strip_protocol(path)
         follower = self._follower
-        entry = follower.look_up_link(path)
-        item = _describe_entry(path, target := follower.follow_link(path, entry))
-        if target is not entry:
-            item.update(islink=True, destination=entry.link_target)
-        return item
+        link_path, entry = follower.resolve_existing(path, follows_last_link=False)
+        if not entry._has_attributes or entry.link_target is None:
+            return _describe_entry(path, entry)
+        return {**_describe_entry(path, follower.lookup(link_path)), "islink": True,
+                "destination": entry.link_target}
 
     def _find_link(self, path: str) -> Entry | None:
         try:
-            return self._follower.look_up_link(self._strip_protocol(path))
+            return self._follower.resolve(self._strip_protocol(path), follows_last_link=False)[1]
         except OSError as error:
-            if error.errno not in _MISSING_PATH_ERRNOS:
+            if error.errno not in MISSING_PATH_ERRNOS:
                 raise
             return None
+
+    def _resolve_changed_path(self, path: str) -> str:
+        """For a call that changes the entry of `path` itself, which may be a link."""
+        self._check_writable(path)
+        return self._follower.resolve(self._strip_protocol(path), follows_last_link=False)[0]
+
+    def _resolve_written_path(self, path: str, mode: str) -> tuple[str, Entry | None]:
+        """Returns the path and the entry that open(2) would write, or raises its error.
+
+        Some programs never close their files, and so would miss the error of the commit.
+        """
+        resolved_path, entry = self._follower.resolve(self._strip_protocol(path),
+                                                      follows_last_link="x" not in mode)
+        if entry is not None and "x" in mode:
+            raise FileExistsError(errno.EEXIST, "File exists", path)
+        if resolved_path.endswith("/."):
+            raise IsADirectoryError(errno.EISDIR, "Is a directory", path)
+        check_write(self.client._get_connection(), resolved_path)
+        return resolved_path, entry
+
+    def _add_target_sizes(self, items: Iterable[dict[str, Any]],
+                          ignored_errnos: Collection[int] = _UNREADABLE_TARGET_ERRNOS) -> None:
+        """Gives each link of a listing the size of its target."""
+        if links := [item for item in items if "islink" in item]:
+            targets = self._follower.find_targets([link["name"] for link in links], ignored_errnos)
+            for link, target in zip(links, targets):
+                link["size"] = 0 if target is None else target.size
 
     def lexists(self, path: str, **options: Any) -> bool:
         return self._find_link(path) is not None
@@ -200,26 +237,25 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
 
     def symlink(self, src: str, dst: str, **options: Any) -> None:
         """Creates the link `dst`. A `src` without the protocol is stored as it is."""
-        self._check_writable(dst)
-        self.client.create_symlink(self._strip_protocol(dst),
+        self.client.create_symlink(self._resolve_changed_path(dst),
                                    self._strip_protocol(src) if "://" in str(src) else src)
 
     def chmod(self, path: str, mode: int) -> None:
         self._check_writable(path)
-        self.client.update(self.client.resolve_path(self._strip_protocol(path)), mode=mode)
+        self.client.update(self._follower.resolve_path(self._strip_protocol(path)), mode=mode)
 
     def clone_tree(self, source: str, destination: str) -> None:
         """Copies a sealed directory without its data. See Client.clone_tree."""
-        self._check_writable(destination)
-        self.client.clone_tree(self.client.resolve_path(self._strip_protocol(source)),
-                               self._strip_protocol(destination))
+        destination = self._resolve_changed_path(destination)
+        self.client.clone_tree(self._follower.resolve_path(self._strip_protocol(source)),
+                               destination)
 
     def _find_info(self, path: str) -> dict[str, Any]:
         """Returns info(path), or an empty dictionary if `path` does not exist."""
         try:
             return self.info(path)
         except OSError as error:
-            if error.errno not in _MISSING_PATH_ERRNOS:
+            if error.errno not in MISSING_PATH_ERRNOS:
                 raise
             return {}
 
@@ -259,7 +295,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         except OSError as error:
             if callable(on_error):
                 on_error(error)
-            elif on_error == "raise" or traversal or error.errno not in _MISSING_PATH_ERRNOS:
+            elif on_error == "raise" or traversal or error.errno not in MISSING_PATH_ERRNOS:
                 raise
             return
         children: dict[str, dict[str, Any]] = {"directory": {}, "file": {}}
@@ -285,19 +321,28 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         # _strip_protocol takes longer than a lookup, and does not change a plain absolute path.
         names = [path if isinstance(path, str) and path[:1] == "/" != path[-1]
                  else self._strip_protocol(path) for path in paths]
-        # The second lookup follows the links of a path, or raises its error.
-        return [(self._follower.lookup(name) if entry is None
-                 or (entry._has_attributes and entry.link_target) else entry).size
-                for name, entry in zip(names, self.client.lookup_many(names))]
+        entries: list[Any] = self.client.lookup_many(names)
+        indexes = [index for index, entry in enumerate(entries)
+                   if entry is None or (entry._has_attributes and entry.link_target)]
+        if indexes:
+            targets = self._follower.find_targets([names[index] for index in indexes])
+            for index, target in zip(indexes, targets):
+                if target is None:
+                    raise create_missing_path_error(names[index])
+                entries[index] = target
+        return [entry.size for entry in entries]
 
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
         prefix = posixpath.join(path, "")
         try:
-            return describe_listing(prefix, list(self._follower.list(path)), bool(detail))
+            items = describe_listing(prefix, list(self._follower.list(path)), bool(detail))
         except NotADirectoryError:
             item = self.info(path)
             return [item if detail else item["name"]]
+        if detail:
+            self._add_target_sizes(items)
+        return items
 
     def _scan_tree(self, path: str) -> Iterator[tuple[str, Entry]]:
         """Yields the paths and entries below the directory `path`, in no order."""
@@ -342,14 +387,17 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
                 items[name] = _describe_entry(name, entry) if detail else {}
         if maxdepth is not None and maxdepth > 1:
             traversal.check_root()
-        return {name: items[name] for name in sorted(items)} if detail else sorted(items)
+        if not detail:
+            return sorted(items)
+        self._add_target_sizes(items.values())
+        return {name: items[name] for name in sorted(items)}
 
     def _look_up_existing(self, paths: list[str],
                           traversal: Traversal) -> Iterator[tuple[str, Entry]]:
         try:
             entries = self.client.lookup_many(traversal.resolve_paths(paths))
         except OSError as error:
-            if error.errno not in _MISSING_PATH_ERRNOS:
+            if error.errno not in MISSING_PATH_ERRNOS:
                 raise
             entries = [self._find_link(path) for path in paths]
         return ((path, entry) for path, entry in zip(paths, entries) if entry is not None)
@@ -420,18 +468,21 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         if "/" in pattern[len(root) + 1:]:
             traversal.check_root()
         if options.get("detail"):
-            return {name: _describe_entry(name, entry)
-                    for name, entry in sorted(matches, key=operator.itemgetter(0))}
+            items = {name: _describe_entry(name, entry)
+                     for name, entry in sorted(matches, key=operator.itemgetter(0))}
+            self._add_target_sizes(items.values())
+            return items
         return sorted(map(operator.itemgetter(0), matches))
 
     def du(self, path: str, total: bool = True, maxdepth: int | None = None,
            withdirs: bool = False, **options: Any) -> Any:
         """A directory has the size 0. The shards compute the total of a whole tree."""
         if total and maxdepth is None and self.isdir(path):
-            return next(self._follower.scan_directory(
-                self._strip_protocol(path),
-                lambda root: iter([self.client.get_disk_usage(root).size_bytes])))
+            return self._follower.sum_sizes(self._strip_protocol(path))
         items = self.find(path, maxdepth, withdirs, detail=True, **options)
+        # Unlike a listing, a sum must not hide a missing grant for a target.
+        self._add_target_sizes((item for item in items.values() if not item["size"]),
+                               DANGLING_LINK_ERRNOS)
         sizes = {name: item["size"] for name, item in items.items()}
         return sum(sizes.values()) if total else sizes
 
@@ -440,16 +491,21 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             raise OSError(errno.EROFS, "the file system is read-only without an object_store", path)
         return self.object_store
 
-    def _check_missing(self, path: str) -> None:
-        if self.exists(path):
-            raise FileExistsError(errno.EEXIST, "File exists", path)
-
-    def _get_contents(self, path: str) -> Contents:
+    def _get_readable_store(self, path: str) -> ObjectStore:
         if self.object_store is None:
             raise OSError(errno.ENOTSUP,
                           "Ridgeway stores locations, not file data; pass an object_store", path)
-        path = self._strip_protocol(path)
-        return Contents(self.object_store, path, self._follower.lookup(path), self._follower)
+        return self.object_store
+
+    def _get_contents(self, path: str) -> Contents:
+        self._get_readable_store(path)
+        return self._create_contents(*self._follower.resolve_existing(self._strip_protocol(path)))
+
+    def _create_contents(self, resolved_path: str, entry: Entry | None) -> Contents:
+        if entry is None:
+            raise create_missing_path_error(resolved_path)
+        return Contents(self._get_readable_store(resolved_path), resolved_path, entry,
+                        self._follower)
 
     def open(self, path: str, mode: str = "rb", block_size: int | None = None,
              cache_options: dict[str, Any] | None = None, compression: str | None = None,
@@ -472,15 +528,13 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         if (error := find_wrapper_exception()) is not None:
             raise error  # A caching file system uploads its file after a failed block too.
         adapt_codecs()
-        if mode == "xb":
-            self._check_missing(path)
+        path, entry = self._resolve_written_path(path, mode)
         pending_files = self._transaction.find_pending_files() if joins_transaction else None
         if mode == "ab" and pending_files is not None and pending_files.has_path(path):
             raise create_uncommitted_append_error(path)
-        contents = self._get_contents(path) if mode == "ab" and self.exists(path) else None
-        writer = FileWriter(self, store, path, mode, autocommit and pending_files is None)
-        if contents is not None:
-            writer.append_to(contents)
+        writer = FileWriter(self, store, path, entry, mode, autocommit and pending_files is None)
+        if mode == "ab" and entry is not None:
+            writer.append_to(self._create_contents(path, entry))
         if pending_files is not None:
             pending_files.add_file(writer)
         return writer
@@ -525,36 +579,36 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
 
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
         self._check_writable(path)
-        with contextlib.suppress(OSError):  # The call belongs to none of several transactions.
-            if not truncate and self._transaction.has_pending_file(self._strip_protocol(path)):
-                return  # The commit sets the time.
         if truncate:
-            self.pipe_file(path, b"")
-        elif not self.exists(path):
+            return self.pipe_file(path, b"")
+        path, entry = self._follower.resolve(self._strip_protocol(path))
+        with contextlib.suppress(OSError):  # The call belongs to none of several transactions.
+            if self._transaction.has_pending_file(path):
+                return  # The commit sets the time.
+        if entry is None:
             self.open(path, "ab").close()  # An overwrite would supersede an open writer.
         else:
-            self.client.update(self._strip_protocol(path))
+            self.client.update(path)
 
     def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
-        self._check_writable(path)
-        self.client.mkdir(self._strip_protocol(path), parents=create_parents)
+        self.client.mkdir(self._resolve_changed_path(path), parents=create_parents)
 
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
         self._check_writable(path)
-        self.client.mkdir(self._strip_protocol(path), parents=True, exist_ok=exist_ok)
+        if not (exist_ok and self.isdir(path)):
+            self.client.mkdir(self._resolve_changed_path(path), parents=True, exist_ok=exist_ok)
 
     def rmdir(self, path: str) -> None:
-        self._check_writable(path)
-        self.client.rmdir(self._strip_protocol(path))
+        self.client.rmdir(self._resolve_changed_path(path))
 
     def rm_file(self, path: str) -> None:
-        self._check_writable(path)
-        self.client.delete(self._strip_protocol(path))
-        record_move(self, self._strip_protocol(path), None)
+        path = self._resolve_changed_path(path)
+        self.client.delete(path)
+        record_move(self, path, None)
 
     def _is_pattern(self, path: Any) -> bool:
         """For rm and mv, a pattern has "*" or "?", and is not the path of an existing entry."""
-        return bool(re.search(r"[*?]", self._strip_protocol(path))) and not self.exists(path)
+        return bool(re.search(r"[*?]", self._strip_protocol(path))) and not self.lexists(path)
 
     def _match_pattern(self, path: Any, maxdepth: int | None = None) -> list[str]:
         """A component such as "seed[12]" stands for itself. A final slash selects directories."""
@@ -578,8 +632,19 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             names = [self._strip_protocol(path)]
         for name in names:
             yield name
-            if maxdepth:
+            if maxdepth and not self.islink(name):
                 yield from self.find(name, maxdepth, withdirs=True)
+
+    def _resolve_removals(self, paths: list[str]) -> list[str]:
+        """Omits what is below a removed link, such as the other matches of "link/**"."""
+        resolved_paths = self._follower.resolve_ancestors(paths)
+        if resolved_paths == paths:
+            return paths
+        ancestors = {ancestor for path in paths for ancestor in PurePosixPath(path).parents}
+        links = {ancestor for ancestor in ancestors.intersection(map(PurePosixPath, paths))
+                 if self.islink(str(ancestor))}
+        return [resolved_path for path, resolved_path in zip(paths, resolved_paths)
+                if not links or links.isdisjoint(PurePosixPath(path).parents)]
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """With `recursive` and no `maxdepth`, removes a directory with Client.remove_tree."""
@@ -587,9 +652,9 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
         is_limited = recursive and maxdepth is not None
-        paths = sorted({name for item in (path if isinstance(path, list) else [path])
-                        for name in self._expand_removal(item, maxdepth if recursive else None)},
-                       reverse=True)
+        paths = [name for item in (path if isinstance(path, list) else [path])
+                 for name in self._expand_removal(item, maxdepth if recursive else None)]
+        paths = sorted(set(self._resolve_removals(paths)), reverse=True)
         if recursive and not is_limited:  # The trash must receive each directory with its files.
             paths = _omit_descendants(paths)
         for name, result in zip(paths, self.client.delete_many(paths)):
@@ -619,15 +684,18 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
                     re.sub(r"/\*\*(/?)\Z", r"/*\1", str(path))))
             else:
                 sources.append(self._strip_protocol(path))
+        sources = self._follower.resolve_ancestors(sources)
         self._transaction.check_no_pending_file(sources)
         target = self._strip_protocol(path2)
         if isinstance(path2, list):
             destinations = target
-        elif (has_many_sources or (sources != [target] and self.isdir(target))
+        elif (has_many_sources or (self.isdir(target)
+                                   and sources != [self._resolve_changed_path(target)])
               or (str(path2).endswith("/") and not self.isdir(sources[0]))):
             destinations = [posixpath.join(target, posixpath.basename(name)) for name in sources]
         else:
             destinations = [target]
+        destinations = self._follower.resolve_ancestors(destinations)
         if not len(sources) == len(destinations) == len(set(destinations)):
             raise ValueError(f"mv needs a different destination for each of {len(sources)} sources")
         for source, destination in zip(sources, destinations):
@@ -646,4 +714,5 @@ fsspec.register_implementation("ridgeway", RidgewayFileSystem, clobber=True)
 adapt_wrapper_transactions()
 adapt_cache_files()
 adapt_open_file()
+adapt_tar_file()
 adapt_arrow_copy()

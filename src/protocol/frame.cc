@@ -275,7 +275,7 @@ bool DecodeRequest(ByteReader& reader, Request& request) {
       request.max_entry_count = ReadVarint32(reader);
       request.filter = reader.ReadFixed<WalkFilter>();
       request.server = ReadVarint32(reader);
-      return reader.ok() && request.filter <= WalkFilter::kDirectoriesAndFilesOnServer;
+      return reader.ok() && request.filter <= WalkFilter::kLinks;
     case Operation::kControl:
       request.payload = reader.ReadBytes();
       return reader.ok();

@@ -121,7 +121,10 @@ enum class WalkFilter : uint8_t {
   kTotalsOnly = 2,
   kDirectories = 3,
   kDirectoriesAndFilesOnServer = 4,
+  kLinks = 5,
 };
+
+inline constexpr uint32_t kLinkFilterFeatureVersion = 7;
 
 // A hash for each bucket of a HotShardTable, or 0 for an empty bucket.
 using HotShardDigest = std::array<uint16_t, 8>;
@@ -154,13 +157,18 @@ enum ExtensionFlag : uint32_t {
   // kCreate and kUpdate. Its field is a list of 64-bit ids. The write fails with version_mismatch
   // unless a suspension of the shard's garbage queue has one of them as its fence id.
   kGarbageFenceExtension = 64,
+  // kLookup, which then needs a write grant. It fails if a seal or a quota would refuse an empty
+  // file at the path. The reply has no entry, and its payload is the number of missing components.
+  kWriteCheckExtension = 128,
 };
+
+inline constexpr uint32_t kWriteCheckFeatureVersion = 7;
 
 inline constexpr uint32_t kExtensionsWithField =
     kAttributesExtension | kNamePrefixExtension | kKeptLocationsExtension | kGarbageFenceExtension;
 
 // A node refuses a request with any other flag, and ends at a logged one.
-inline constexpr uint32_t kKnownExtensionFlags = 2 * kGarbageFenceExtension - 1;
+inline constexpr uint32_t kKnownExtensionFlags = 2 * kWriteCheckExtension - 1;
 
 // Views point into the frame, or into the caller's strings.
 struct Request {

@@ -304,6 +304,20 @@ class ScanHandle : public AsyncScan {
   std::shared_ptr<TreeScan> scan_;
 };
 
+// The scan's calls own it, and `links` moves from one page's callback to the next.
+void CollectLinks(TreeScan& scan, TreeLinks links, ResultCallback<TreeLinks> done) {
+  scan.ReadPage(
+      [&scan, links = std::move(links), done = std::move(done)](Result<EntryPage> page) mutable {
+        if (!page.ok()) return done(page.status());
+        links.usage = scan.usage();
+        if (page->empty()) return done(std::move(links));
+        for (NamedEntry& item : *page) {
+          if (item.entry.is_symlink()) links.paths.push_back(std::move(item.name));
+        }
+        CollectLinks(scan, std::move(links), std::move(done));
+      });
+}
+
 }  // namespace
 
 std::unique_ptr<AsyncScan> CreateListScan(ClientCore& core, std::string_view path,
@@ -331,6 +345,19 @@ void CountDiskUsage(ClientCore& core, std::string_view path, ResultCallback<Disk
   scan->ReadPage([&usage = scan->usage(), done = std::move(done)](const Result<EntryPage>& page) {
     done(page.ok() ? Result(usage) : page.status());
   });
+}
+
+void ListLinks(ClientCore& core, std::string_view path, ResultCallback<TreeLinks> done) {
+  core.cluster_properties().GetProperties(
+      kLinkFilterFeatureVersion, [&core, path = std::string(path), done = std::move(done)](
+                                     const Result<ClusterProperties>& properties) mutable {
+        if (!properties.ok()) return done(AddOperationName(Operation::kWalk, properties.status()));
+        const WalkFilter filter = properties->feature_version >= kLinkFilterFeatureVersion
+                                      ? WalkFilter::kLinks
+                                      : WalkFilter::kAllEntries;
+        const auto scan = std::make_shared<TreeScan>(core, path, ScanRequest{.filter = filter});
+        CollectLinks(*scan, {}, std::move(done));
+      });
 }
 
 void ReadSmallTree(ClientCore& core, std::string_view path, WalkFilter filter, uint32_t server,

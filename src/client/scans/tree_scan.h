@@ -2,7 +2,9 @@
 
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "protocol/frame.h"
 #include "ridgeway/async_client.h"
@@ -15,6 +17,15 @@ std::unique_ptr<AsyncScan> CreateListScan(ClientCore& core, std::string_view pat
 std::unique_ptr<AsyncScan> CreateWalkScan(ClientCore& core, std::string_view path,
                                           const WalkOptions& options);
 void CountDiskUsage(ClientCore& core, std::string_view path, ResultCallback<DiskUsage> done);
+
+struct TreeLinks {
+  std::vector<std::string> paths;  // Absolute.
+  DiskUsage usage;                 // Of all entries.
+};
+
+// Acts as CountDiskUsage, and also finds the symbolic links below `path`. Below
+// kLinkFilterFeatureVersion, it reads all entries for that.
+void ListLinks(ClientCore& core, std::string_view path, ResultCallback<TreeLinks> done);
 
 // A tree that one page holds. So it has the state of one moment.
 struct SmallTree {

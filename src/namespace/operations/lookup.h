@@ -16,4 +16,7 @@ void LookUpPaths(const Namespace& name_space, std::span<EntrySlot* const> slots)
 Reply MakeLookupReply(const Namespace& name_space, const Request& request, const EntrySlot& slot,
                       std::string& buffer);
 
+// Returns the answer to a lookup with kWriteCheckExtension. The shard must own `slot`.
+Reply MakeWriteCheckReply(const Namespace& name_space, const EntrySlot& slot, std::string& buffer);
+
 }  // namespace ridgeway

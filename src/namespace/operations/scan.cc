@@ -75,6 +75,7 @@ class PageScanner {
     using enum WalkFilter;
     const WalkFilter filter = request_.filter;
     if (filter == kAllEntries || filter == kTotalsOnly) return filter == kAllEntries;
+    if (filter == kLinks) return entry.is_symlink();
     if (entry.is_directory()) return filter != kFilesOnServer;
     if (filter == kDirectories) return false;
     return std::ranges::any_of(entry.locations, [&](const Location& location) {

@@ -40,7 +40,7 @@ size_t GetMaxPathBytes(Role role, Operation operation) {
 uint32_t GetPermittedExtensions(Operation operation) {
   switch (operation) {
     case Operation::kLookup:
-      return kSealQueryExtension;
+      return kSealQueryExtension | kWriteCheckExtension;
     case Operation::kList:
       return kNamePrefixExtension;
     case Operation::kCheckSpace:
@@ -127,7 +127,9 @@ Status DecodeShardRequest(ByteReader& reader, bool is_write, Request& request) {
 
 Status CheckRequest(const Principal& principal, const Request& request) {
   if (request.extensions.flags != 0) RIDGEWAY_RETURN_IF_ERROR(CheckExtensions(principal, request));
-  std::optional access = IsWrite(request.operation) ? Access::kWrite : Access::kRead;
+  std::optional access = IsWrite(request.operation) || request.extensions.Has(kWriteCheckExtension)
+                             ? Access::kWrite
+                             : Access::kRead;
   bool names_trash = IsTrashPath(request.path);
   if (names_trash && IsTrashListing(request)) access.reset();  // The grants filter its result.
   Status status = CheckPath(principal, request.path,

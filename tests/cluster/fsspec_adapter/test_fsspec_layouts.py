@@ -47,3 +47,20 @@ def test_read_gives_the_contents_or_an_error(cluster, directory, tmp_path, layou
 def test_unknown_layout_is_refused(tmp_path):
     with pytest.raises(ValueError, match="layout must be"):
         FsspecObjectStore(tmp_path, layout="stripes")
+
+
+@pytest.mark.parametrize("layout", [None, "concatenation"])
+@pytest.mark.parametrize("objects", [[b"012", b"4567", b"89"], [b"0123", b"456", b"89"],
+                                     [b"", b"4567", b"89"]])
+def test_short_part_shifts_no_bytes(cluster, directory, tmp_path, layout, objects):
+    for index, data in enumerate(objects):
+        (tmp_path / str(index)).write_bytes(data)
+    file_system = fsspec.filesystem("ridgeway", config=cluster.config_path,
+                                    object_store=FsspecObjectStore(f"{tmp_path}/{{object}}"))
+    path = f"{directory}/file"
+    file_system.client.create(path, len(CONTENTS), [(1, 0), (1, 1), (1, 2)], layout=layout)
+    assert file_system.cat_file(path, 0, len(objects[0])) == objects[0]
+    for start in range(len(objects[0]), len(CONTENTS)):
+        with pytest.raises(OSError) as caught:
+            file_system.cat_file(path, start, start + 1)
+        assert caught.value.errno == errno.EIO

@@ -103,8 +103,10 @@ def test_unclosed_overwrite_needs_only_a_grant_for_the_file(cluster, file_system
 
 
 def test_error_names_the_object_that_a_quota_leaves_without_a_file(file_system, directory, path):
-    file_system.client.set_quota(directory, entries=1)
-    errors = run_program(file_system, path + "2", "file_system.open(path, 'w').write('new')")
+    errors = run_program(file_system, path + "2", f"""
+file = file_system.open(path, 'w')
+file_system.client.set_quota({directory!r}, entries=1)
+file.write('new')""")
     assert read_named_object(file_system, errors) == b"new"
 
 

@@ -98,3 +98,18 @@ def test_configuration_of_fsspec_names_the_store(cluster, directory, tmp_path, m
     file_system = fsspec.filesystem("ridgeway", config=cluster.config_path)
     file_system.pipe(f"{directory}/file", b"data")
     assert file_system.cat(f"{directory}/file") == b"data"
+
+
+@pytest.mark.parametrize("has_store_object", [False, True])
+def test_unpickled_readers_share_a_client(cluster, file_system, directory, tmp_path,
+                                          has_store_object):
+    if not has_store_object:
+        file_system = fsspec.filesystem("ridgeway", config=cluster.config_path,
+                                        object_store=tmp_path / "objects")
+    file_system.pipe(f"{directory}/file", b"data")
+    message = pickle.dumps(file_system.open(f"{directory}/file"))
+    readers = [pickle.loads(message)]
+    descriptor_count = len(os.listdir("/proc/self/fd"))
+    readers += [pickle.loads(message) for _ in range(100)]
+    assert len(os.listdir("/proc/self/fd")) < descriptor_count + 10
+    assert {reader.read() for reader in readers} == {b"data"}

@@ -110,12 +110,14 @@ def test_failure_stores_nothing(file_system, path, tmp_path, write_file):
     assert (file_system.cat(path), count_objects(tmp_path)) == (b"old", 1)
 
 
-def test_failed_tarfile_block_leaves_the_former_file_in_the_trash(file_system, path):
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_failed_tarfile_block_replaces_no_file(file_system, path):
     """A failed TarFile neither closes nor notifies its `fileobj`."""
     with contextlib.suppress(KeyError):
         fail_in_block(tarfile.open(fileobj=file_system.open(path, "wb"), mode="w"))
     gc.collect()
-    assert restore_replaced_files(file_system, path) == [b"old"]
+    assert file_system.cat(path) == b"old"
+    assert len(file_system.glob(f"{path}.unclosed-*")) == 1
 
 
 def test_write_that_tests_for_text_mode_is_no_failure(file_system, path):

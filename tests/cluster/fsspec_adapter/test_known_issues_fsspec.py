@@ -1,0 +1,49 @@
+"""Known issues of writers that do not reach the end of a `close`."""
+
+import contextlib
+from unittest import mock
+
+import pytest
+
+from expected_failure import convert_setup_assertions
+from test_fsspec_staging import client, collect_garbage, file_system
+from test_fsspec_writer_owners import run_program
+from test_fsspec_writers import restore_replaced_files
+
+__all__ = ["client", "file_system"]  # Fixtures.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `close` publishes")
+def test_flushed_bytes_survive_their_process(file_system):
+    with convert_setup_assertions():
+        run_program(file_system, "/file", """
+import os
+file = file_system.open(path, "a")
+print("new", file=file, flush=True)
+os._exit(0)""")
+    assert file_system.cat("/file") == b"oldnew\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy needs two new entries")
+def test_file_that_an_unclosed_writer_replaces_under_a_full_quota_is_in_the_trash(file_system):
+    file_system.pipe("/full/file", b"old")
+    file_system.client.set_quota("/full", entries=1)
+    with convert_setup_assertions():
+        run_program(file_system, "/full/file", "file_system.open(path, 'w').write('new')")
+    assert restore_replaced_files(file_system, "/full/file") == [b"old"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing refuses the late write")
+def test_writer_that_is_suspended_in_close_publishes_no_freed_object(client, file_system):
+    create = file_system.client.create
+
+    def collect_and_create(*arguments, **options):
+        with convert_setup_assertions():
+            collect_garbage(client, file_system.object_store)
+        return create(*arguments, **options)
+
+    former_locations = client.lookup("/file").locations
+    with mock.patch.object(file_system.client, "create", collect_and_create):
+        with contextlib.suppress(OSError):
+            file_system.pipe("/file", b"new")
+    assert client.lookup("/file").locations == former_locations
