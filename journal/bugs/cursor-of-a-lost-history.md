@@ -15,6 +15,6 @@ A position of the change feed was a sequence number. Two histories of one shard 
 The hash is replicated, so the comparison of replicas now covers the records too. It costs one XXH3 call for each record, in apply and in the reader, and 9 bytes for each shard in a cursor. A read hashes at most one chunk of 32 KiB.
 
 A copy from before `changes enable` has no record that could differ, although writes were lost. So the command's log entry has a random seed. A random epoch was the first idea, but a late `enable` could then undo a `disable`.
-A shard without partitions takes no seed, because a cursor may lack its position and then starts at 0.
+A position without a hash is not checked, and takes the shard's hash from the first reply; see [the state of version 6](changed-state-of-feature-version-6.md).
 
 **Tests.** `test_change_feed_histories.py`, `OfflineShardRefusesACursorOfTheLostLog` and `HistoryHashCoversEveryEarlierRecord`.

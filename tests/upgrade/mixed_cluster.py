@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import functools
 import json
 import os
 import shutil
@@ -29,6 +30,11 @@ class Release:
 
     def get_program_path(self, program: str) -> str:
         return str(self.build_directory.resolve() / "bin" / program)
+
+    @functools.cached_property
+    def version(self) -> str:
+        command = [self.get_program_path("ridgewayd"), "--version"]
+        return subprocess.check_output(command, text=True).split()[-1]
 
 
 PREVIOUS = Release("previous", Path(os.environ["RIDGEWAY_PREVIOUS_BUILD_DIRECTORY"]))
@@ -151,7 +157,8 @@ class MixedCluster(LocalCluster):
         A node of 0.2.0 declines leaderships while it lacks CPU time, and does not report that. So
         with such nodes under load, full replication suffices after `leadership_timeout_s`.
         """
-        if not self.is_under_load or PREVIOUS not in self.releases.values():
+        versions = {release.version for release in self.releases.values()}
+        if not self.is_under_load or "0.2.0" not in versions:
             return self.run_json("status", "--wait", "--timeout", SETTLING_TIMEOUT_S)
 
         def fetch_replicated_status() -> Any:

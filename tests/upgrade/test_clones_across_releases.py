@@ -69,6 +69,7 @@ def test_writer_imports_no_queued_location_through_a_previous_node(tmp_path):
     assert result.returncode != 0
 
 
+@pytest.mark.upgrades_from("0.2.0", "0.3.0")
 def test_imports_of_fresh_locations_succeed_during_a_roll(tmp_path):
     with run_previous_cluster(tmp_path / "cluster") as cluster:
         cluster.run("garbage", "enable", "--delay", 3600)

@@ -8,6 +8,8 @@ from local_cluster import VERSION
 from mixed_cluster import CURRENT, PREVIOUS
 from private_root import open_private_root
 
+pytestmark = pytest.mark.upgrades_from("0.2.0", "0.3.0")
+
 PROGRAM_SOURCE = """
 #include <ridgeway/client.h>
 #include <cstdio>

@@ -3,10 +3,14 @@
 import signal
 import time
 
+import pytest
+
 from background_clients import repeat_bench, run_lifecycle_clients
 from local_cluster import wait_until
 from mixed_cluster import (CURRENT, FAILURE_DOMAINS, PREVIOUS, RELEASES, SETTLING_TIMEOUT_S,
                            run_previous_cluster)
+
+pytestmark = pytest.mark.upgrades_from("0.2.0", "0.3.0")
 
 PEAK_RATE = 4000
 LOAD_TIME_PER_STEP_S = 1.5

@@ -7,6 +7,7 @@ from mixed_cluster import CURRENT, PREVIOUS, run_previous_cluster
 
 # The controller checks four times a second whether it can raise the version.
 RAISE_DELAY_S = 1
+CURRENT_FEATURE_VERSION = 7
 
 
 @pytest.fixture
@@ -36,11 +37,11 @@ def test_hold_before_the_upgrade_survives_a_rollback(cluster):
         assert_version_stays(cluster, old_version)
     assert cluster.get_status()["upgrade_held"] is True
     assert f"feature version {old_version}, held" in cluster.run("status").stdout
-    assert {node["newest_feature_version"]
-            for node in cluster.run_with(PREVIOUS, "status")["nodes"]} == {old_version + 1}
+    assert {CURRENT_FEATURE_VERSION} == {
+        node["newest_feature_version"] for node in cluster.run_with(PREVIOUS, "status")["nodes"]}
 
-    assert set_hold(cluster, False) == old_version + 1
-    assert cluster.wait_for_newest_feature_version() == old_version + 1
+    assert set_hold(cluster, False) == CURRENT_FEATURE_VERSION
+    assert cluster.wait_for_newest_feature_version() == CURRENT_FEATURE_VERSION
     assert "cannot return" in cluster.run("admin", "upgrade", "hold").stderr
     time.sleep(RAISE_DELAY_S)
     cluster.stop_nodes(6)
@@ -63,7 +64,7 @@ def test_hold_from_a_new_leader_is_kept_and_ended_by_an_old_one(cluster):
     cluster.restart_nodes(cluster.get_node_numbers(), PREVIOUS)
     assert set_hold(cluster, False) == old_version
     cluster.restart_nodes(cluster.get_node_numbers(), CURRENT)
-    assert cluster.wait_for_newest_feature_version() == old_version + 1
+    assert cluster.wait_for_newest_feature_version() == CURRENT_FEATURE_VERSION
     assert cluster.get_status()["upgrade_held"] is False
 
 
@@ -72,8 +73,8 @@ def test_status_through_old_seeds_shows_the_hold(cluster):
     cluster.restart_nodes([2], CURRENT)
     status = cluster.get_status()
     assert status["upgrade_held"] is True
-    assert sorted(node["newest_feature_version"] - old_version
-                  for node in status["nodes"]) == [0, 0, 0, 0, 0, 1]
+    assert (sorted(node["newest_feature_version"] for node in status["nodes"])
+            == [old_version] * 5 + [CURRENT_FEATURE_VERSION])
 
 
 def test_status_shows_client_versions_by_credential(cluster):
@@ -87,8 +88,9 @@ def test_status_shows_client_versions_by_credential(cluster):
             cluster.run_with(release, "lookup", "/", "--config", config_path)
     clients = [client for client in cluster.get_status()["clients"]
                if client["credential"] != "admin"]
-    assert sorted((client["credential"], client["feature_version"] - old_version)
-                  for client in clients) == [("both", 0), ("both", 1), ("new", 1), ("old", 0)]
+    assert sorted((client["credential"], client["feature_version"]) for client in clients) == [
+        ("both", old_version), ("both", CURRENT_FEATURE_VERSION),
+        ("new", CURRENT_FEATURE_VERSION), ("old", old_version)]
     assert all(abs(client["last_seen_at_s"] - time.time()) < 120 for client in clients)
     text = cluster.run("status").stdout
     print(text)

@@ -3,9 +3,13 @@
 import signal
 import time
 
+import pytest
+
 from background_clients import repeat_bench, run_lifecycle_clients
 from mixed_cluster import CURRENT, FAILURE_DOMAINS, PREVIOUS, RELEASES, run_previous_cluster
 from snapshot_transfers import create_filler_entries, force_snapshots, get_group_ids, replace_disks
+
+pytestmark = pytest.mark.upgrades_from("0.2.0", "0.3.0")
 
 FAULT_DURATION_S = 1.5
 # `verify` cannot tell the test's faults from a slow migration, so the write delay has no limit.
@@ -74,7 +78,8 @@ def test_mixed_cluster_keeps_the_guarantees_under_faults(tmp_path):
             crash_nodes(cluster, cluster.get_node_numbers())
 
         # Only nodes of 0.2.0 fail a write while they cannot confirm a full quota.
-        assert [time_s for time_s in refusal_times_s if time_s > upgrade_time_s] == []
+        assert [time_s for time_s in refusal_times_s
+                if time_s > upgrade_time_s or PREVIOUS.version != "0.2.0"] == []
         assert {report["verdict"] for report in reports} == {"passed"}
         assert sum(report["operations"] for report in reports) > 10_000
         assert sum(report["partition_changes"] for report in reports) > 0
