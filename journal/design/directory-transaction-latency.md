@@ -26,7 +26,7 @@ A destination on another shard is also probed first (2).
 
 The destination came first for two reasons. It is the participant most likely to refuse, but the begin entry or the rename's probe has checked it by then. And its reply names the quotas that the fragments' prepares must carry.
 The coordinator now predicts those, from its own state or from the probe's reply, and refuses the attempt if the destination reports others. The list has only paths and limits, so it changes only when an operator sets a quota.
-A rename that was not probed, because it has a version condition, keeps the old order. No logged command changed, so nothing depends on the feature version.
+A rename that was not probed, because it has a version condition, keeps the old order, and so does [one below a quota](../bugs/renames-keep-a-quota-full.md). No logged command changed, so nothing depends on the feature version.
 
 **Costs.** A write on a fragmented directory that fails in its first entry has sent its probes in vain. A rename that its destination refuses after the check has locked the fragments for one commit.
 

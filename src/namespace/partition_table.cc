@@ -77,6 +77,12 @@ Partition* PartitionTable::FindByKey(const RouteKey& key) const {
   }
 }
 
+Partition* PartitionTable::FindFirstFragment(std::string_view prefix) const {
+  const bool may_exist =
+      IsTrashPath(prefix) ? prefix != kTrashPath : filter_[GetFilterIndex(prefix)];
+  return may_exist ? FindByPrefix(prefix, {prefix, 0}) : nullptr;
+}
+
 Partition* PartitionTable::FindByPrefix(std::string_view prefix, const RouteKey& key) const {
   const auto bucket = by_prefix_hash_.find(HashPrefixKey(prefix));
   if (bucket == by_prefix_hash_.end()) return nullptr;

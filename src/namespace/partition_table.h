@@ -41,6 +41,9 @@ class PartitionTable {
   // Returns the partition with the longest prefix that serves `key`, or null.
   Partition* FindByKey(const RouteKey& key) const;
 
+  // Returns the partition with exactly `prefix` that serves hash 0, or null. Visits no ancestor.
+  Partition* FindFirstFragment(std::string_view prefix) const;
+
   Partition* FindByDirectory(EntryId directory_id, NameHash hash) const;
 
   // Returns the partition outside the trash that has exactly this `key`, or null.

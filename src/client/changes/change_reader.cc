@@ -26,6 +26,7 @@ void ChangeReader::ReadChanges(ReadChangesOptions options, ResultCallback<Change
   cursor_.clear();
   call_ = {std::move(options), std::move(done), OperationScope::GetFlag()};
   timer_.Start(0ns, [this] {
+    call_->has_started = true;
     if (call_->options.timeout == 0ns) return StartFinishing();
     timer_.Start(call_->options.timeout, [this] { StartFinishing(); });
     for (const auto& [shard, source] : sources_) ScheduleRequest(shard);
@@ -57,8 +58,10 @@ void ChangeReader::CheckProgress() {
   timer_.Start(core_.dispatcher().timeout(), [this] { CheckProgress(); });
 }
 
+// A reply that arrived between two calls must not complete a call before its start, which restarts
+// the sources that went idle meanwhile.
 void ChangeReader::Advance() {
-  if (!call_) return;
+  if (!call_ || !call_->has_started) return;
   if (IsAbandoned(call_->abandonment))
     return CompleteCall(Status(ErrorCode::kOutcomeUnknown, std::string(kAbandonmentCause)));
   const ReadChangesOptions& options = call_->options;

@@ -33,6 +33,7 @@ class ChangeReader : public std::enable_shared_from_this<ChangeReader> {
     ResultCallback<ChangeBatch> done;
     AbandonmentFlag abandonment;
     std::vector<Change> changes;
+    bool has_started = false;
     // After the wait, the call only reads up to each shard's Source::confirmed_end.
     bool is_finishing = false;
     bool has_progressed = false;  // Since the last CheckProgress.

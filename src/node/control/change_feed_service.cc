@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 #include "protocol/change_cursor.h"
@@ -15,6 +16,7 @@ constexpr Duration kPollInterval = 10ms;
 constexpr Duration kMaxWaitTime = 1s;
 // Its copies and its encryption take the event loop about 100 us.
 constexpr size_t kMaxReplyBytes = 128 << 10;
+constexpr size_t kMaxWaitingCursorRequestCount = 4096;
 
 Status MakeExpiryError(const pb::ReadChangesRequest& request, const ChangeBuffer& changes) {
   return Status(ErrorCode::kCursorExpired,
@@ -27,34 +29,51 @@ Status MakeExpiryError(const pb::ReadChangesRequest& request, const ChangeBuffer
                                   request.shard()));
 }
 
+Result<pb::ControlReply> MakeCursorReply(const Result<pb::ShardAdminReply>& cut,
+                                         uint64_t cluster_id) {
+  if (!cut.ok()) return cut.status();
+  if (cut->error() != 0) {
+    return AddContext("cannot pin a consistent cut",
+                      Status(static_cast<ErrorCode>(cut->error()), cut->message()));
+  }
+  RIDGEWAY_ASSIGN_OR_RETURN(cursor, CompleteChangeCursor(cut->change_cursor(), cluster_id));
+  pb::ControlReply reply;
+  *reply.mutable_change_cursor() = std::move(cursor);
+  return reply;
+}
+
 }  // namespace
 
 void ChangeFeedService::GetCursor(Duration timeout, Callback done) {
-  const ShardId shard_count = dependencies_.copy.GetShardCount();
   if (const Status status = CheckFeatureVersion(dependencies_.copy.GetFeatureVersion(),
                                                 kChangeFeedFeatureVersion, "the change feed");
       !status.ok()) {
     return done(status);
   }
+  if (waiting_cursor_requests_.size() >= kMaxWaitingCursorRequestCount)
+    return done(Status(ErrorCode::kUnavailable, "too many requests wait for a cursor"));
+  waiting_cursor_requests_.push_back(std::move(done));
+  cursor_timeout_ = std::max(cursor_timeout_, timeout);
+  BeginCursorCut();
+}
+
+void ChangeFeedService::BeginCursorCut() {
+  if (has_cursor_cut_ || waiting_cursor_requests_.empty()) return;
+  has_cursor_cut_ = true;
   pb::ShardAdminRequest request;
-  request.mutable_begin_cut()->set_shard_count(shard_count);
+  request.mutable_begin_cut()->set_shard_count(dependencies_.copy.GetShardCount());
   request.mutable_begin_cut()->set_keeps_no_image(true);
-  // With an owner, the cuts of all requests wait in one paced queue.
+  // With an owner, the cuts of all nodes wait in one paced queue.
   request.mutable_begin_cut()->set_scan_owner("");
-  auto on_reply = [cluster_id = dependencies_.cluster_id,
-                   done = std::move(done)](const Result<pb::ShardAdminReply>& result) mutable {
-    if (!result.ok()) return done(result.status());
-    if (result->error() != 0) {
-      return done(AddContext("cannot pin a consistent cut",
-                             Status(static_cast<ErrorCode>(result->error()), result->message())));
-    }
-    Result<pb::ChangeCursor> cursor = CompleteChangeCursor(result->change_cursor(), cluster_id);
-    if (!cursor.ok()) return done(cursor.status());
-    pb::ControlReply reply;
-    *reply.mutable_change_cursor() = *std::move(cursor);
-    done(std::move(reply));
+  auto on_reply = [this, callbacks = std::exchange(waiting_cursor_requests_, {})](
+                      const Result<pb::ShardAdminReply>& cut) mutable {
+    const Result<pb::ControlReply> reply = MakeCursorReply(cut, dependencies_.cluster_id);
+    for (Callback& done : callbacks) done(reply);
+    has_cursor_cut_ = false;
+    BeginCursorCut();
   };
-  dependencies_.executor.CallShard(kFirstShard, request, timeout, std::move(on_reply));
+  dependencies_.executor.CallShard(kFirstShard, request, std::exchange(cursor_timeout_, {}),
+                                   guard_.Wrap(std::move(on_reply)));
 }
 
 void ChangeFeedService::ReadChanges(const pb::ReadChangesRequest& request, Duration timeout,

@@ -3,6 +3,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <map>
+#include <vector>
 
 #include "controller/partition_executor.h"
 #include "node/cluster_map/map_copy.h"
@@ -27,6 +28,7 @@ class ChangeFeedService {
   ChangeFeedService(EventLoop& loop, const Dependencies& dependencies)
       : loop_(loop), dependencies_(dependencies), poll_timer_(loop) {}
 
+  // The requests that arrive during one cut share the next, since the shards pace the cuts.
   void GetCursor(Duration timeout, Callback done);
   void ReadChanges(const pb::ReadChangesRequest& request, Duration timeout, Callback done);
 
@@ -40,6 +42,7 @@ class ChangeFeedService {
     const Replica* confirmed_replica = nullptr;
   };
 
+  void BeginCursorCut();
   Result<pb::ControlReply> LocateShard(ShardId shard) const;
 
   // Returns nothing while `read` must wait.
@@ -49,6 +52,9 @@ class ChangeFeedService {
 
   EventLoop& loop_;
   const Dependencies dependencies_;
+  std::vector<Callback> waiting_cursor_requests_;  // For the next cut.
+  Duration cursor_timeout_{};                      // The longest of theirs.
+  bool has_cursor_cut_ = false;
   std::map<uint64_t, Read> reads_;
   uint64_t last_read_id_ = 0;
   Timer poll_timer_;

@@ -22,11 +22,9 @@ bool IsCeilingAbove(const Partition& partition, const pb::QuotaRestriction& rest
 void VisitStoredQuotas(const PartitionTable& partitions, std::string_view prefix,
                        absl::FunctionRef<void(std::string_view, const pb::QuotaLimits&)> visit) {
   for (std::string_view path = prefix;; path = GetParentPath(path)) {
-    const Partition* owner = partitions.FindByKey({path, 0});
-    if (owner != nullptr && owner->prefix == path && owner->quota &&
-        HasLimit(owner->quota->limits())) {
+    const Partition* owner = partitions.FindFirstFragment(path);
+    if (owner != nullptr && owner->quota && HasLimit(owner->quota->limits()))
       visit(path, owner->quota->limits());
-    }
     if (IsRootPath(path)) return;
   }
 }

@@ -203,6 +203,11 @@ void NamespacePreparation::PrepareDestination() {
   // A destination that has not been checked is the participant most likely to vote no, so the
   // subtree is locked only after its reply.
   if (destination_.hints().empty()) return;
+  // To get an exact usage, a quota delays the destinations of the renames within it, and waits for
+  // the other intents. So the subtree's intents must not exist during that delay.
+  EntrySlot source;
+  context_.state.name_space.FindEntry(destination_.source_path(), source);
+  if (!source.parent.found() || source.parent.partition->quota) return;
   if (const auto restrictions = PredictInheritedRestrictions()) StartSourceSubtree(*restrictions);
 }
 

@@ -498,6 +498,31 @@ TEST_F(QuotaTest, IsEnforcedDuringCreatesAndDeletesOnTwoShards) {
   test_.Wait(writer);
 }
 
+TEST_F(QuotaTest, DeleteEndsTheRestrictionDuringRenamesOfSplitDirectories) {
+  std::vector<Future> renamers(4);
+  for (size_t index = 0; index < renamers.size(); ++index) {
+    test_.Mkdir(fmt::format("/team/a/{}", index));
+    test_.Split(fmt::format("/team/a/{}", index), 4);
+  }
+  ASSERT_EQ(SetQuota("/team", {.size_bytes = 5000}), kOk);
+  bool is_stopped = false;
+  for (size_t index = 0; index < renamers.size(); ++index) {
+    renamers[index] = test_.StartOnLoop([&, index](AsyncClient& client, const auto& done) {
+      RenameBackAndForth(client, fmt::format("/team/a/{}", index),
+                         fmt::format("/team/a/{}-renamed", index), is_stopped, done);
+    });
+  }
+  for (int round = 0; round < 3 && !HasFailure(); ++round) {
+    EXPECT_EQ(Create("/team/b/c/large", 5000), kOk);
+    WaitForEnforcement();
+    EXPECT_EQ(Create("/team/b/c/small", 1), kQuotaExceeded);
+    EXPECT_EQ(test_.Wait(test_.StartDelete("/team/b/c/large")), kOk);
+    WaitForEnforcement();
+  }
+  is_stopped = true;
+  for (const Future& renamer : renamers) EXPECT_EQ(test_.Wait(renamer), kOk);
+}
+
 TEST_F(QuotaTest, ExactUsageIsCorrectDuringRenamesOnASlowNetwork) {
   test_.CreateFiles("/team/a", 8);
   ASSERT_EQ(SetQuota("/team", {.entry_count = 12}), kOk);

@@ -2,9 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <ctime>
+
 #include "shard/cut/audit.h"
 #include "shard/quota/quota_aggregator.h"
 #include "shard/state/apply_command.h"
+#include "shard/state/quota_ceiling.h"
 #include "shard/state/snapshot.h"
 
 namespace ridgeway {
@@ -68,6 +71,18 @@ class QuotaStateTest : public testing::Test {
 
   ShardState state_{kFirstShard, 7};
 };
+
+// A search of all ancestors for each ancestor takes over 400 ms at this depth.
+TEST(QuotaCeilingTest, SearchForTheQuotasAboveADeepPartitionTakesLinearTime) {
+  ShardState state(kFirstShard, 7);
+  state.feature_version = kQuotaCeilingFeatureVersion;
+  Partition partition;
+  partition.quota.emplace();
+  while (partition.prefix.size() < kMaxRenamedPathBytes) partition.prefix += "/x";
+  const std::clock_t start_time = std::clock();
+  AddMissingRestrictions(state, partition);
+  EXPECT_LT(std::clock() - start_time, CLOCKS_PER_SEC / 20);
+}
 
 TEST_F(QuotaStateTest, OnePartitionEnforcesItsEntryLimitExactly) {
   SetLimits(2, UINT64_MAX);
