@@ -16,7 +16,9 @@ std::string GetGeneration(const Entry& entry) {
 }  // namespace
 
 bool IsSameNode(const Entry& first, const Entry& second) {
-  if (first.is_directory() || second.is_directory()) return first.type == second.type;
+  if (first.is_directory() || second.is_directory()) {
+    return first.type == second.type && first.id == second.id;
+  }
   if (first.id != second.id || first.size != second.size || first.locations != second.locations) {
     return false;
   }

@@ -11,7 +11,7 @@ namespace ridgeway::mount {
 // that restores the size and the modification time would look like a repair.
 inline constexpr std::string_view kGenerationAttribute = "ridgeway.generation";
 
-// True for two directories, and for two versions of a file that differ only in their metadata.
+// True for two versions of a directory or a file that differ only in their metadata.
 bool IsSameNode(const Entry& first, const Entry& second);
 
 // True if `current` has the bytes of `former`, possibly at other locations.

@@ -78,14 +78,16 @@ Async<Result<struct statvfs>> FileSystem::GetSpace() {
   co_return space;
 }
 
+bool FileSystem::IsMissing(const Status& status) {
+  return status.code() == ErrorCode::kNotFound || status.code() == ErrorCode::kNotDirectory;
+}
+
 Status FileSystem::MakeStaleError() {
   return Status(ErrorCode::kVersionMismatch, "another client has changed, moved or removed it");
 }
 
 Status FileSystem::ToStaleIfMissing(const Status& status) {
-  const ErrorCode code = status.code();
-  const bool is_missing = code == ErrorCode::kNotFound || code == ErrorCode::kNotDirectory ||
-                          code == ErrorCode::kIsDirectory;
+  const bool is_missing = IsMissing(status) || status.code() == ErrorCode::kIsDirectory;
   return is_missing ? MakeStaleError() : status;
 }
 

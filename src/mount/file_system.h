@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
 #include <sys/stat.h>
 
 #include <functional>
@@ -9,9 +10,11 @@
 
 #include "mount/coroutine.h"
 #include "mount/host.h"
+#include "mount/lock_table.h"
 #include "mount/node_table.h"
 #include "mount/options.h"
 #include "mount/path_calls.h"
+#include "mount/recent_lookups.h"
 
 namespace ridgeway::mount {
 
@@ -32,11 +35,30 @@ struct NewEntry {
 struct MetadataChange {
   Attributes attributes;  // Only the mode and the owner.
   std::optional<int64_t> mtime_ns;
+  bool uses_current_time = false;  // For `mtime_ns`.
   std::optional<uint64_t> size;
-  bool has_handle = false;  // A change of the size then waits for Flush.
+  std::optional<HandleId> handle;  // A change of the size then waits for Flush.
+  ThreadId thread = 0;
 };
 
-enum class Access : uint8_t { kRead, kWrite, kTruncate };
+// The arguments of an `open` with O_CREAT, for a name that the kernel found to be free.
+struct Creation {
+  NewEntry new_entry;
+  bool is_exclusive = false;
+  bool truncates = false;
+  ThreadId thread = 0;
+};
+
+// One request of the kernel, which may be a part of a `write`.
+struct WriteRequest {
+  uint64_t offset = 0;
+  std::string data;
+  bool is_append = false;
+  bool may_continue = false;    // The kernel may have split the `write` after `data`.
+  bool is_mapped = false;       // The bytes are pages of any shared mapping of the node.
+  bool is_synchronous = false;  // They must be durable, although no Flush may follow.
+  ThreadId thread = 0;
+};
 
 enum class AttributeCondition : uint8_t { kNone, kMustBeMissing, kMustExist };
 
@@ -76,13 +98,17 @@ class FileSystem {
   // Must succeed before any other call.
   Async<Status> LoadRoot();
 
+  // For the end of the mount, when no call is pending. Publishes all drafts except overwrites,
+  // which no writer has completed. Returns the first failure.
+  Async<Status> PublishOpenFiles();
   // Drops the unpublished changes of all open files. It blocks, and no call may be pending.
   void DiscardOpenFiles();
 
   size_t GetNodeCount() const { return nodes_.size(); }
 
   // Lookup, Create and RegisterListed each add a reference to the node that they return.
-  Async<Result<NodeInfo>> Lookup(NodeId parent_id, std::string name);
+  Async<Result<NodeInfo>> Lookup(NodeId parent_id, std::string name, ThreadId thread = 0);
+  void AddReference(NodeId id) { ++nodes_.Get(id)->kernel_reference_count; }
   void Forget(NodeId id, uint64_t reference_count) { nodes_.Forget(id, reference_count); }
   Async<Result<NodeInfo>> GetMetadata(NodeId id);
   Attributes GetAttributes(NodeId id) const;
@@ -91,8 +117,9 @@ class FileSystem {
   // These two act as Create and Open. The first returns at once, with a reference and a handle.
   // Start the second before any other call. Those wait for it, and after its failure return its
   // error.
-  NodeInfo OpenProvisional(NodeId parent_id, std::string_view name, Access access);
-  Async<Result<NodeInfo>> CompleteCreation(NodeId id, NewEntry new_entry, bool is_exclusive);
+  std::pair<NodeInfo, HandleId> OpenProvisional(NodeId parent_id, std::string_view name,
+                                                OpenMode mode);
+  Async<Result<NodeInfo>> CompleteCreation(HandleId handle_id, Creation creation);
   Async<Status> Remove(NodeId parent_id, std::string name, EntryType type);
   Async<Status> Rename(NodeId parent_id, std::string name, NodeId new_parent_id,
                        std::string new_name, bool replace);
@@ -103,6 +130,9 @@ class FileSystem {
   Async<Status> SetUserAttribute(NodeId id, std::string name, std::optional<std::string> value,
                                  AttributeCondition condition);
 
+  // Each successful OpenDirectory needs one ReleaseDirectory.
+  Async<Status> OpenDirectory(NodeId id, ThreadId thread = 0);
+  void ReleaseDirectory(NodeId id) { --nodes_.Get(id)->listing_count; }
   // Returns consecutive entries from the position `index` on, or none at the end. They are valid
   // until the next call.
   Async<Result<std::span<const NamedEntry>>> ReadListing(Listing& listing, uint64_t index);
@@ -111,27 +141,49 @@ class FileSystem {
   // Returns the inode numbers of "." and "..".
   std::pair<uint64_t, uint64_t> GetDirectoryNumbers(NodeId id) const;
 
-  // Each successful Open needs one Release. The calls between need a handle.
-  Async<Status> Open(NodeId id, Access access);
+  // Each handle needs one Release. For O_TRUNC, the thread's next call is ChangeMetadata with the
+  // size 0 and without a handle.
+  Async<Result<HandleId>> Open(NodeId id, OpenMode mode, ThreadId thread = 0);
   // On success, it has called `deliver` once, on a worker thread.
-  Async<Status> Read(NodeId id, uint64_t offset, size_t byte_count,
+  Async<Status> Read(HandleId handle_id, uint64_t offset, size_t byte_count,
                      std::function<void(std::string_view)> deliver);
-  Async<Status> Write(NodeId id, uint64_t offset, std::string data, bool is_append);
-  // Publishes the file's changes durably. After a failure they are lost.
-  Async<Status> Flush(NodeId id);
-  // As Flush, unless it would replace the former contents with those of a killed writer. Release
-  // then discards these. A worker thread may call `is_caller_killed`.
-  Async<Status> Close(NodeId id, std::function<bool()> is_caller_killed);
-  Async<Status> Release(NodeId id, Access access);
+  // A failure changes nothing, except that it discards an overwrite.
+  Async<Status> Write(HandleId handle_id, WriteRequest request);
+  // Publishes the file's changes durably. After a failure they are lost. No `write` of the node may
+  // be in progress.
+  Async<Status> Flush(HandleId handle_id, ThreadId thread = 0);
+  // For each close of a descriptor. As Flush, but it leaves out an overwrite of another or a killed
+  // process, and another's partial append. It removes the `fcntl` locks of `lock_owner`.
+  Async<Status> Close(HandleId handle_id, ThreadId thread = 0, uint64_t lock_owner = 0);
+  Async<Status> Release(HandleId handle_id);
+
+  std::optional<FileLock> FindConflictingLock(const FileLock& lock) const;
+  // With a unique `wait_id`, it waits until the lock is free or the wait is cancelled.
+  Async<Result<LockOutcome>> SetLock(FileLock lock, std::optional<uint64_t> wait_id);
+  void CancelLockWait(uint64_t wait_id) { locks_.Cancel(wait_id); }
+  void CancelLockWaits() { locks_.CancelAll(); }
 
   Async<Result<struct statvfs>> GetSpace();
 
  private:
-  using UpdateBuilder = std::function<Status(UpdateOptions& update)>;
+  using UpdateBuilder = std::function<Status(const Attributes& current, UpdateOptions& update)>;
   using DraftChange = std::function<Status(Draft& draft)>;
 
-  static constexpr int kMaxUpdateAttemptCount = 100;
+  struct Publication;
 
+  // The conflicts of one call with other clients.
+  struct ConflictHistory {
+    int count = 0;
+    TimePoint started_at;
+  };
+
+  enum class Revalidation : uint8_t { kUnchanged, kRefreshed, kStale, kMissing };
+  enum class PartialAppendPolicy : uint8_t { kPublish, kKeep };
+
+  // For how long a lookup stands for the later requests of its system call.
+  static constexpr Duration kLookupLifetime = 100ms;
+
+  static bool IsMissing(const Status& status);
   static Status MakeStaleError();
   static Status ToStaleIfMissing(const Status& status);
 
@@ -147,38 +199,67 @@ class FileSystem {
 
   // lookups.cc
   NodeInfo Describe(const Node& node) const;
-  NodeInfo Register(const NodePointer& parent, std::string_view name, Entry entry);
+  NodeInfo Register(const NodePointer& parent, std::string_view name, Entry entry,
+                    TimePoint requested_at);
+  bool TakeRecentLookup(ThreadId thread, NodeId id);
   std::shared_ptr<PageRequest> RequestPage(const NodePointer& directory, std::string cursor);
+  Async<Result<NodeInfo>> LookupEntry(NodePointer parent, std::string_view name, ThreadId thread);
+
+  // directories.cc
+  static Status CheckPath(const Node& directory);
   Async<Status> RefreshDirectory(NodePointer directory);
+  std::shared_ptr<DirectoryRefresh> StartRefresh(const NodePointer& directory);
+  Async<Status> AwaitRefresh(NodePointer directory, TimePoint min_start, Duration max_wait);
   Async<Status> RefreshDirectoryBriefly(NodePointer directory);
+  Async<Status> VerifyDirectory(NodePointer directory, TimePoint min_start);
   void CheckAncestors(const NodePointer& directory, const Status& status);
 
-  // metadata.cc. Both require the node's lock.
+  // metadata.cc. All but the last require the node's lock.
+  Async<Status> ChangeSize(NodePointer node, MetadataChange& change);
   Async<Status> UpdateMetadata(NodePointer node, const UpdateBuilder& build_update);
-  Async<Result<Entry>> ReadConflictingEntry(NodePointer node, int attempt);
+  Async<Result<Entry>> ReadConflictingEntry(Target target, ConflictHistory& history);
 
   // names.cc
   Async<Result<Entry>> CreateEntry(NodePointer parent, std::string_view name, NewEntry new_entry);
+  Async<Result<Entry>> CreateOrFindEntry(NodePointer node, const Creation& creation, OpenMode mode);
+  Async<Result<Entry>> DeleteFile(NodePointer parent, std::string_view name, NodePointer node);
   void DetachRemoved(const std::vector<NodePointer>& versions, bool is_same_entry);
 
   // open_files.cc
-  Draft CreateDraft(const Entry& entry) const;
-  void ReplaceDraft(OpenFile& file, Draft draft);
-  void AddHandle(Node& node, Access access);
-  void RemoveHandle(Node& node, Access access);
-  void MarkDiverged(Node& node);
+  HandleId AddHandle(const NodePointer& node, OpenMode mode);
+  void RemoveHandle(HandleId handle_id);
   Async<Status> RetainObjects(const std::vector<NodePointer>& nodes);  // Requires their locks.
+  Async<Status> PrepareOpen(NodePointer node, OpenMode mode, ThreadId thread);
   Async<Status> CheckWritable(NodePointer node);
+  Async<Status> PublishAtClose(Handle& handle, ThreadId thread);
+
+  // versions.cc. AdoptEntry, Revalidate and DiscardDraft require the node's lock.
+  std::shared_ptr<Contents> CreateContents(const Entry& entry) const;
+  void ReplaceDraft(OpenFile& file, Draft draft);
+  bool AdoptEntry(Node& node, const Entry& entry);
+  Async<Result<Revalidation>> Revalidate(NodePointer node);
+  bool HasAppendsInOtherVersion(const Entry& entry, const NodePointer& current) const;
+  Async<bool> PublishAppends(uint64_t entry_id, ThreadId thread);
+  void DiscardDraft(Node& node, const Status& error);
+  std::shared_ptr<Event> InvalidatePages(const Node& node, uint64_t offset = 0);
+  Async<bool> WaitForInvalidations(NodeId id);  // Requires that the caller holds no lock.
+
+  // reads_and_writes.cc. All but the first require the node's lock.
   Async<Status> ReadDraft(const OpenFile& file, uint64_t offset, size_t byte_count,
                           const std::function<void(std::string_view)>& deliver);
-  // These require the node's lock and a handle.
   Async<Status> ReloadDraft(NodePointer node, bool is_append);
-  Async<Status> ChangeDraft(NodePointer node, bool is_append, const DraftChange& change);
-  Async<Status> Truncate(NodePointer node, uint64_t size);
+  Async<Result<uint64_t>> WriteDraft(Handle& handle, const WriteRequest& request);
+  Async<Status> ChangeDraft(Handle& handle, ChangeKind kind, std::optional<ThreadId> thread,
+                            const DraftChange& change);
+  Async<Status> Truncate(Handle& handle, uint64_t size, ChangeKind kind, ThreadId thread);
+  Async<Status> BeginOverwrite(Handle& handle, ThreadId thread);
 
-  // publication.cc. Both require the node's lock.
-  Async<Status> Publish(NodePointer node);
-  Async<Status> PublishDraft(NodePointer node, std::optional<PendingObject>& unpublished);
+  // publication.cc. All require the node's lock.
+  Async<Status> Publish(NodePointer node,
+                        PartialAppendPolicy policy = PartialAppendPolicy::kPublish);
+  Async<Result<Entry>> PublishDraft(NodePointer node, Publication& publication);
+  Result<Draft::Committed> CommitAttempt(Publication& publication, const Entry& base) const;
+  Async<Status> ContinueDraft(NodePointer node, Publication& publication);
 
   EventLoop& loop_;
   Host& host_;
@@ -186,6 +267,13 @@ class FileSystem {
   const Options options_;
   NodeTable nodes_;
   PathCalls calls_;
+  RecentLookups recent_lookups_;
+  LockTable locks_;
+  absl::node_hash_map<HandleId, Handle> handles_;
+  HandleId last_handle_id_ = 0;
+  absl::flat_hash_map<NodeId, std::vector<std::shared_ptr<Event>>> pending_invalidations_;
+  // By Entry::id, the failures of publications after the last close. The next Flush returns one.
+  absl::flat_hash_map<uint64_t, Status> unreported_errors_;
 };
 
 }  // namespace ridgeway::mount

@@ -7,7 +7,8 @@
 
 namespace ridgeway::mount {
 
-// What the file system needs from its process and from the kernel. No method blocks.
+// What the file system needs from its process and from the kernel. A method blocks only if it
+// says so.
 class Host {
  public:
   virtual ~Host() = default;
@@ -20,6 +21,14 @@ class Host {
 
   // Makes the kernel discard the node's attributes, and those in the replies to earlier requests.
   virtual void InvalidateAttributes(NodeId id) = 0;
+
+  // Makes the kernel discard the node's attributes, and its pages from `offset` on, and then runs
+  // `done` on the loop. That waits for the reads and writes of those pages, and writes dirty ones.
+  virtual void InvalidatePages(NodeId id, uint64_t offset, Task done) = 0;
+
+  // These two block, so only workers call them. They return 0 and false if the answer is unknown.
+  virtual pid_t GetProcessId(ThreadId thread) = 0;
+  virtual bool IsKilled(ThreadId thread) = 0;
 
   // Asks the kernel to forget `node` unless it is in use. It may decline.
   virtual void EvictNode(const Node& node) = 0;

@@ -8,8 +8,6 @@
 namespace ridgeway::mount {
 namespace {
 
-constexpr Duration kMaxRefreshWait = 20ms;
-constexpr Duration kFileAttributeTtl = 24h;  // Each lookup replaces them.
 constexpr mode_t kDefaultFileMode = 0644;
 constexpr mode_t kDefaultDirectoryMode = 0755;
 constexpr mode_t kLinkMode = 0777;
@@ -24,53 +22,94 @@ timespec ToTimespec(int64_t time_ns) {
   return {seconds.count(), remainder_ns < 0 ? remainder_ns + 1'000'000'000 : remainder_ns};
 }
 
-bool IsMissing(const Status& status) {
-  return status.code() == ErrorCode::kNotFound || status.code() == ErrorCode::kNotDirectory;
-}
-
 Attributes GetCurrentAttributes(const Node& node) {
-  if (node.file && node.file->unlinked_attributes) return *node.file->unlinked_attributes;
+  if (node.file && node.file->own_attributes) return *node.file->own_attributes;
   return node.entry.GetAttributes();
 }
 
 }  // namespace
 
-Async<Result<NodeInfo>> FileSystem::Lookup(NodeId parent_id, std::string name) {
+Async<Result<NodeInfo>> FileSystem::Lookup(NodeId parent_id, std::string name, ThreadId thread) {
   const NodePointer parent = nodes_.Get(parent_id);
+  RIDGEWAY_CO_RETURN_IF_ERROR(CheckPath(*parent));
+  // The call may start at a descriptor. The two lookups share their round trip.
+  const TimePoint requested_at = loop_.Now();
+  const bool has_descriptor = parent->listing_count > 0 && parent->parent;
+  if (has_descriptor) StartRefresh(parent);
+  Result<NodeInfo> info = co_await LookupEntry(parent, name, thread);
+  if (has_descriptor) {
+    const Status status = co_await VerifyDirectory(parent, requested_at);
+    if (!status.ok() && info.ok()) nodes_.Forget(info->id, 1);
+    RIDGEWAY_CO_RETURN_IF_ERROR(status);
+  }
+  if (info.ok()) recent_lookups_.Record(thread, info->id, loop_.Now());
+  co_return info;
+}
+
+Async<Result<NodeInfo>> FileSystem::LookupEntry(NodePointer parent, std::string_view name,
+                                                ThreadId thread) {
   NodePointer node = nodes_.FindChild(*parent, name);
   if (node && node->entry.is_directory() && options_.directory_ttl > 0s) {
     RIDGEWAY_CO_RETURN_IF_ERROR(co_await RefreshDirectoryBriefly(node));
     if (nodes_.FindChild(*parent, name) == node) {
-      co_return Describe(*nodes_.Register(parent, name, node->entry));
+      co_return Register(parent, name, node->entry, node->refreshed_at);
     }
   }
   // A reply that overlaps another change of the node may be older or newer than the node.
   // The lookup is then repeated under the node's lock.
-  for (NodePointer locked;; locked = node) {
-    NodeLock lock(loop_, locked);
-    co_await lock;
+  bool has_published = false;
+  for (NodePointer locked;;) {
+    std::optional<NodeLock> lock;
+    NodeLock& acquisition = lock.emplace(loop_, locked);
+    co_await acquisition;
     const uint64_t sequence = nodes_.sequence();
+    const TimePoint requested_at = loop_.Now();
     Result<Entry> entry = co_await calls_.Lookup(Target(parent, name));
     if (!entry.ok() && !IsMissing(entry.status())) co_return entry.status();
     node = nodes_.FindChild(*parent, name);
     const bool has_overlap =
         node && node != locked && (node->is_locked || node->change_sequence > sequence);
+    locked = node;
     if (has_overlap && (!entry.ok() || *entry != node->entry)) continue;
-    if (entry.ok()) co_return Register(parent, name, std::move(*entry));
-    if (node) nodes_.Detach(*node);
-    if (entry.code() == ErrorCode::kNotDirectory) CheckAncestors(parent, entry.status());
-    co_return entry.status();
+    if (!entry.ok()) {
+      if (node) node->entry.is_directory() ? nodes_.MarkStale(*node) : nodes_.Detach(*node);
+      if (entry.code() == ErrorCode::kNotDirectory) CheckAncestors(parent, entry.status());
+      co_return entry.status();
+    }
+    const NodePointer current = node && node->file && AdoptEntry(*node, *entry) ? node : nullptr;
+    if (has_published || !HasAppendsInOtherVersion(*entry, current)) {
+      co_return Register(parent, name, std::move(*entry), requested_at);
+    }
+    lock.reset();
+    co_await PublishAppends(entry->id, thread);
+    has_published = true;
+    locked = nullptr;
   }
+}
+
+// True if a lookup of the node has preceded this request in the thread's system call.
+bool FileSystem::TakeRecentLookup(ThreadId thread, NodeId id) {
+  const std::optional<TimePoint> looked_up_at = recent_lookups_.Take(thread, id);
+  return looked_up_at && loop_.Now() - *looked_up_at < kLookupLifetime;
 }
 
 Async<Result<NodeInfo>> FileSystem::GetMetadata(NodeId id) {
   const NodePointer node = nodes_.Get(id);
-  NodeLock lock(loop_, node->is_provisional ? node : nullptr);
-  co_await lock;
-  if (node->is_provisional) co_return node->file ? node->file->error : MakeStaleError();
-  if (node->entry.is_directory() && node->is_attached &&
-      loop_.Now() - node->refreshed_at >= options_.directory_ttl) {
-    RIDGEWAY_CO_RETURN_IF_ERROR(co_await RefreshDirectoryBriefly(node));
+  const Duration age = loop_.Now() - node->refreshed_at;
+  if (node->is_unlinked) co_return Describe(*node);
+  if (node->entry.is_directory()) {
+    if (age >= options_.directory_ttl) {
+      RIDGEWAY_CO_RETURN_IF_ERROR(co_await RefreshDirectoryBriefly(node));
+    }
+    if (node->is_stale && !node->is_unlinked) co_return MakeStaleError();
+  } else if (node->is_provisional) {
+    NodeLock lock(loop_, node);
+    co_await lock;
+    if (node->is_provisional) co_return node->file ? node->file->rename_error : MakeStaleError();
+  } else if (!node->file && age >= options_.file_ttl + kLookupLifetime) {
+    NodeLock lock(loop_, node);  // No lookup has preceded the call, as for a bind mount.
+    co_await lock;
+    RIDGEWAY_CO_RETURN_IF_ERROR((co_await Revalidate(node)).status());
   }
   co_return Describe(*node);
 }
@@ -96,6 +135,7 @@ Async<Result<std::span<const NamedEntry>>> FileSystem::ReadListing(Listing& list
     }
     const std::shared_ptr<PageRequest> request = std::exchange(listing.next, nullptr);
     if (!request->reply) co_await AwaitCallback<bool>([&](auto done) { request->on_reply = done; });
+    RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(directory, request->requested_at));
     if (const Status status = request->reply->status(); !status.ok()) {
       CheckAncestors(directory, status);
       co_return ToStaleIfMissing(status);  // The C library takes ENOENT for the end.
@@ -109,6 +149,7 @@ std::shared_ptr<PageRequest> FileSystem::RequestPage(const NodePointer& director
                                                      std::string cursor) {
   const auto request = std::make_shared<PageRequest>(PageRequest{loop_.Now(), nodes_.sequence()});
   ListPageOptions options{.cursor = std::move(cursor), .limit = kListingPageEntryCount};
+  if (directory->parent) StartRefresh(directory);
   Spawn(calls_.ListPage(Target(directory), std::move(options)),
         [request](Result<DirectoryPage> page) {
           request->reply = std::move(page);
@@ -124,9 +165,8 @@ std::optional<NodeInfo> FileSystem::RegisterListed(const Listing& listing, const
   if (ttl <= 0s || directory->change_sequence > listing.current->sequence) return std::nullopt;
   const NodePointer node = nodes_.FindChild(*directory, item.name);
   if (node && node->entry != item.entry) return std::nullopt;
-  NodeInfo info = Register(directory, item.name, item.entry);
-  info.name_ttl = ttl;
-  return info;
+  if (HasAppendsInOtherVersion(item.entry, node)) return std::nullopt;
+  return Register(directory, item.name, item.entry, listing.current->requested_at);
 }
 
 std::pair<uint64_t, uint64_t> FileSystem::GetDirectoryNumbers(NodeId id) const {
@@ -137,11 +177,13 @@ std::pair<uint64_t, uint64_t> FileSystem::GetDirectoryNumbers(NodeId id) const {
 NodeInfo FileSystem::Describe(const Node& node) const {
   const Attributes attributes = GetCurrentAttributes(node);
   const bool is_directory = node.entry.is_directory();
-  NodeInfo info{.id = node.id,
-                .name_ttl = is_directory ? options_.directory_ttl : options_.file_ttl,
-                .attribute_ttl = is_directory ? options_.directory_ttl : kFileAttributeTtl};
+  const Duration ttl =
+      std::max<Duration>(0s, (is_directory ? options_.directory_ttl : options_.file_ttl) -
+                                 (loop_.Now() - node.refreshed_at));
+  NodeInfo info{
+      .id = node.id, .name_ttl = ttl, .attribute_ttl = is_directory ? ttl : ttl + kLookupLifetime};
   struct stat& result = info.attributes;
-  uint64_t size = node.file ? node.file->GetVisibleSize() : node.entry.size;
+  uint64_t size = node.file ? node.file->draft.size() : node.entry.size;
   if (attributes.link_target) {
     result.st_mode = S_IFLNK | kLinkMode;
     size = attributes.link_target->size();
@@ -163,60 +205,11 @@ NodeInfo FileSystem::Describe(const Node& node) const {
   return info;
 }
 
-NodeInfo FileSystem::Register(const NodePointer& parent, std::string_view name, Entry entry) {
+NodeInfo FileSystem::Register(const NodePointer& parent, std::string_view name, Entry entry,
+                              TimePoint requested_at) {
   const NodePointer node = nodes_.Register(parent, name, std::move(entry));
-  if (node->entry.is_directory()) node->refreshed_at = loop_.Now();
+  node->refreshed_at = std::max(node->refreshed_at, requested_at);
   return Describe(*node);
-}
-
-// Detaches a directory that no longer exists, and fails if it is the root.
-Async<Status> FileSystem::RefreshDirectory(NodePointer directory) {
-  NodeLock lock(loop_, directory);
-  co_await lock;
-  Result<Entry> entry = co_await calls_.Lookup(Target(directory));
-  if (entry.ok() && !entry->is_directory()) {
-    entry =
-        Status(ErrorCode::kNotDirectory,
-               entry->is_symlink() ? "it is a symbolic link; pass the output of `ridgeway resolve`"
-                                   : "it is a file");
-  }
-  if (entry.ok()) {
-    directory->entry = std::move(*entry);
-    directory->refreshed_at = loop_.Now();
-  } else if (IsMissing(entry.status()) && directory->parent) {
-    if (directory->is_attached) host_.InvalidateName(directory->parent->id, directory->name);
-    nodes_.Detach(*directory);
-    co_return Status();
-  }
-  co_return entry.status();
-}
-
-// Leaves a slow refresh to the background, so that a paused shard blocks no path that is in use.
-Async<Status> FileSystem::RefreshDirectoryBriefly(NodePointer directory) {
-  if (options_.directory_ttl == 0s) co_return co_await RefreshDirectory(directory);
-  if (std::exchange(directory->is_refreshing, true)) co_return Status();
-  co_return co_await AwaitCallback<Status>([&](auto done) {
-    const auto is_answered = std::make_shared<bool>(false);
-    const auto answer = [is_answered, done](const Status& status) {
-      if (std::exchange(*is_answered, true)) return;
-      done(status.code() == ErrorCode::kUnavailable ? Status() : status);
-    };
-    const auto timer = loop_.StartTimer(kMaxRefreshWait, [answer] { answer(Status()); });
-    Spawn(RefreshDirectory(directory), [this, directory, timer, answer](const Status& status) {
-      directory->is_refreshing = false;
-      loop_.CancelTimer(timer);
-      answer(status);
-    });
-  });
-}
-
-// After an error that a cached directory may have caused, drops those that no longer exist.
-void FileSystem::CheckAncestors(const NodePointer& directory, const Status& status) {
-  if (!IsMissing(status) && status.code() != ErrorCode::kOutcomeUnknown) return;
-  for (NodePointer node = directory; node->parent; node = node->parent) {
-    if (!node->is_attached || std::exchange(node->is_refreshing, true)) continue;
-    Spawn(RefreshDirectory(node), [node](const Status&) { node->is_refreshing = false; });
-  }
 }
 
 }  // namespace ridgeway::mount

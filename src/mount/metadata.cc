@@ -1,5 +1,9 @@
 // Changes of modes, owners, times, sizes and user attributes.
 
+#include <fmt/format.h>
+
+#include <ranges>
+
 #include "base/path.h"
 #include "mount/file_identity.h"
 #include "mount/file_system.h"
@@ -8,7 +12,9 @@
 namespace ridgeway::mount {
 namespace {
 
+constexpr int kMinAttemptCount = 100;
 constexpr Duration kBackoffStep = 1ms;
+constexpr Duration kMaxBackoff = 20ms;
 
 void MergeAttributes(const Attributes& changes, Attributes& attributes) {
   if (changes.mode) attributes.mode = changes.mode;
@@ -23,19 +29,11 @@ Async<Result<NodeInfo>> FileSystem::ChangeMetadata(NodeId id, MetadataChange cha
   const NodePointer node = nodes_.Get(id);
   NodeLock lock(loop_, node);
   co_await lock;
-  if (change.size && *change.size == static_cast<uint64_t>(Describe(*node).attributes.st_size)) {
-    if (!change.mtime_ns) change.mtime_ns = loop_.GetWallTimeNs();
-  } else if (change.size) {
-    AddHandle(*node, Access::kWrite);
-    Status status = co_await Truncate(node, *change.size);
-    if (status.ok() && !change.has_handle) status = co_await Publish(node);
-    RemoveHandle(*node, Access::kWrite);
-    RIDGEWAY_CO_RETURN_IF_ERROR(status);
-  }
+  if (change.size) RIDGEWAY_CO_RETURN_IF_ERROR(co_await ChangeSize(node, change));
   // The time of unpublished changes is published with them.
   const bool defers_time = change.mtime_ns && node->file && node->file->is_dirty;
   if (!change.attributes.empty() || (change.mtime_ns && !defers_time)) {
-    const UpdateBuilder build_update = [&](UpdateOptions& update) {
+    const UpdateBuilder build_update = [&](const Attributes&, UpdateOptions& update) {
       update.attributes = change.attributes;
       if (!defers_time) update.mtime_ns = change.mtime_ns;
       return Status();
@@ -43,13 +41,47 @@ Async<Result<NodeInfo>> FileSystem::ChangeMetadata(NodeId id, MetadataChange cha
     RIDGEWAY_CO_RETURN_IF_ERROR(co_await UpdateMetadata(node, build_update));
   }
   if (defers_time) {
-    RIDGEWAY_CO_RETURN_IF_ERROR(node->file->error);
     node->file->mtime_ns = *change.mtime_ns;
+    node->file->has_explicit_mtime = !change.uses_current_time;
   }
   NodeInfo info = Describe(*node);
   // The kernel takes this reply even after an invalidation.
   if (!node->entry.is_directory()) info.attribute_ttl = 0s;
   co_return info;
+}
+
+// If the size stays the same, it only sets the time in `change`.
+Async<Status> FileSystem::ChangeSize(NodePointer node, MetadataChange& change) {
+  const uint64_t size = *change.size;
+  // A `truncate` has a lookup after the thread's `open`. Other threads share the id 0.
+  const bool has_lookup = recent_lookups_.Take(change.thread, node->id) && change.thread != 0;
+  if (size == 0 && !change.handle && !has_lookup && node->file) {
+    for (Handle* const writer : node->file->writers | std::views::reverse) {
+      if (writer->opening_thread != change.thread) continue;
+      co_return co_await BeginOverwrite(*writer, change.thread);
+    }
+  }
+  if (change.handle) RIDGEWAY_CO_RETURN_IF_ERROR(handles_.at(*change.handle).error);
+  if (size == static_cast<uint64_t>(Describe(*node).attributes.st_size)) {
+    if (!change.mtime_ns) change.uses_current_time = true;
+    change.mtime_ns = change.mtime_ns.value_or(loop_.GetWallTimeNs());
+    co_return Status();
+  }
+  if (change.handle) {
+    co_return co_await Truncate(handles_.at(*change.handle), size, ChangeKind::kOther,
+                                change.thread);
+  }
+  RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(node->parent, loop_.Now()));
+  const HandleId handle_id = AddHandle(node, {.can_read = false, .can_write = true});
+  // Earlier changes are published apart, so that a refusal of the truncation does not lose them.
+  Status status = co_await Publish(node);
+  if (status.ok()) {
+    status =
+        co_await Truncate(handles_.at(handle_id), size, ChangeKind::kTruncation, change.thread);
+  }
+  if (status.ok()) status = co_await Publish(node);
+  RemoveHandle(handle_id);
+  co_return status;
 }
 
 UserAttributes FileSystem::GetUserAttributes(NodeId id) const {
@@ -65,14 +97,15 @@ Async<Status> FileSystem::SetUserAttribute(NodeId id, std::string name,
   const NodePointer node = nodes_.Get(id);
   NodeLock lock(loop_, node);
   co_await lock;
-  const UpdateBuilder build_update = [&](UpdateOptions& update) {
-    UserAttributes attributes = GetAttributes(id).user_attributes.value_or(UserAttributes());
+  const UpdateBuilder build_update = [&](const Attributes& current, UpdateOptions& update) {
+    UserAttributes attributes = current.user_attributes.value_or(UserAttributes());
     const bool exists = attributes.erase(name) > 0;
     if (exists && condition == AttributeCondition::kMustBeMissing) {
       return Status(ErrorCode::kExists);
     }
     if (!exists && condition == AttributeCondition::kMustExist) return Status(ErrorCode::kNotFound);
     if (value) attributes.emplace(name, *value);
+    if (!IsWithinLimits(attributes)) attributes.erase(std::string(kGenerationAttribute));
     if (!IsWithinLimits(attributes)) return Status(ErrorCode::kNoSpace);
     update.attributes.user_attributes = std::move(attributes);
     return Status();
@@ -85,39 +118,55 @@ Async<Status> FileSystem::UpdateMetadata(NodePointer node, const UpdateBuilder& 
   if (!node->parent && IsRootPath(options_.root_path)) {
     co_return Status(ErrorCode::kPermissionDenied, "the namespace's root has no attributes");
   }
-  for (int attempt = 0;; ++attempt) {
-    UpdateOptions update{.if_version = node->entry.version};
-    RIDGEWAY_CO_RETURN_IF_ERROR(build_update(update));
-    if (node->is_unlinked && node->file) {
-      std::optional<Attributes>& attributes = node->file->unlinked_attributes;
-      if (!attributes) attributes = node->entry.GetAttributes();
-      MergeAttributes(update.attributes, *attributes);
-      node->entry.mtime_ns = update.mtime_ns.value_or(node->entry.mtime_ns);
-      co_return Status();
-    }
-    if (node->is_unlinked) co_return MakeStaleError();
+  if (node->is_unlinked && node->file) {
+    Attributes attributes = GetAttributes(node->id);
+    UpdateOptions update;
+    RIDGEWAY_CO_RETURN_IF_ERROR(build_update(attributes, update));
+    MergeAttributes(update.attributes, attributes);
+    node->file->own_attributes = std::move(attributes);
+    node->entry.mtime_ns = update.mtime_ns.value_or(node->entry.mtime_ns);
+    co_return Status();
+  }
+  if (node->is_unlinked) co_return MakeStaleError();
+  if (!node->file && node->parent) {
+    RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(node->parent, loop_.Now()));
+  }
+  Entry base = node->entry;
+  for (ConflictHistory history;;) {
+    UpdateOptions update{.if_version = base.version};
+    RIDGEWAY_CO_RETURN_IF_ERROR(build_update(base.GetAttributes(), update));
     Result<Entry> entry = co_await calls_.Update(Target(node), std::move(update));
     nodes_.RecordChange(*node);
     const bool is_applied = entry.ok();
     if (entry.code() == ErrorCode::kVersionMismatch) {
-      entry = co_await ReadConflictingEntry(node, attempt);
+      entry = co_await ReadConflictingEntry(Target(node), history);
     }
     if (!entry.ok()) co_return ToStaleIfMissing(entry.status());
-    if (!IsSameNode(node->entry, *entry)) co_return MakeStaleError();
-    nodes_.SetEntry(*node, std::move(*entry));
+    if (!node->parent && entry->is_directory()) node->entry.id = entry->id;  // It follows its path.
+    if (entry->id != node->entry.id) co_return MakeStaleError();
+    base = std::move(*entry);
+    // Metadata does not depend on the contents, so a node of a former version keeps its own.
+    if (!AdoptEntry(*node, base)) nodes_.MarkStale(*node);
     if (is_applied) co_return Status();
   }
 }
 
-// Returns the entry that made a conditional update fail.
-Async<Result<Entry>> FileSystem::ReadConflictingEntry(NodePointer node, int attempt) {
-  if (attempt >= kMaxUpdateAttemptCount) co_return MakeStaleError();
-  if (attempt > 0) {
+// Returns the entry that made a conditional call fail.
+Async<Result<Entry>> FileSystem::ReadConflictingEntry(Target target, ConflictHistory& history) {
+  if (history.count == 0) history.started_at = loop_.Now();
+  if (history.count >= kMinAttemptCount &&
+      loop_.Now() - history.started_at >= options_.conflict_timeout) {
+    co_return Status(ErrorCode::kUnavailable,
+                     fmt::format("other clients changed {} before each of {} attempts",
+                                 QuoteText(calls_.GetPath(target)), history.count));
+  }
+  const Duration max_backoff = std::min(history.count++ * kBackoffStep, kMaxBackoff);
+  if (max_backoff > 0s) {
     co_await AwaitCallback<bool>([&](auto done) {
-      loop_.StartTimer(loop_.GenerateDuration(attempt * kBackoffStep), [done] { done(true); });
+      loop_.StartTimer(loop_.GenerateDuration(max_backoff), [done] { done(true); });
     });
   }
-  co_return co_await calls_.Lookup(Target(node));
+  co_return co_await calls_.Lookup(target);
 }
 
 }  // namespace ridgeway::mount

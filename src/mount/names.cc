@@ -6,49 +6,95 @@
 #include "mount/node_lock.h"
 
 namespace ridgeway::mount {
+namespace {
+
+// True if the kernel would let the caller open `file` without any effect on its mode, whichever
+// capabilities and supplementary groups the caller has.
+bool IsCertainlyPermitted(const struct stat& file, const struct stat& directory,
+                          const Creation& creation, OpenMode mode) {
+  const Owner& caller = creation.new_entry.owner;
+  if (!S_ISREG(file.st_mode) || (file.st_mode & (S_ISUID | S_ISGID))) return false;
+  if (creation.truncates && !mode.can_write) return false;
+  if (file.st_uid != caller.uid && (directory.st_mode & S_ISVTX)) return false;
+  mode_t classes = file.st_gid == caller.gid ? S_IRWXG : S_IRWXG | S_IRWXO;
+  if (file.st_uid == caller.uid) classes = S_IRWXU;
+  const mode_t required = classes & ((mode.can_read ? 0444 : 0) | (mode.can_write ? 0222 : 0));
+  return (file.st_mode & required) == required;
+}
+
+}  // namespace
 
 Async<Result<NodeInfo>> FileSystem::Create(NodeId parent_id, std::string name, NewEntry new_entry) {
   const NodePointer parent = nodes_.Get(parent_id);
+  const TimePoint requested_at = loop_.Now();
   Result<Entry> entry = co_await CreateEntry(parent, name, std::move(new_entry));
   if (!entry.ok()) co_return entry.status();
-  const NodeInfo info = Register(parent, name, std::move(*entry));
+  const NodeInfo info = Register(parent, name, std::move(*entry), requested_at);
   nodes_.RecordChange(*nodes_.Get(info.id));
   co_return info;
 }
 
-NodeInfo FileSystem::OpenProvisional(NodeId parent_id, std::string_view name, Access access) {
+std::pair<NodeInfo, HandleId> FileSystem::OpenProvisional(NodeId parent_id, std::string_view name,
+                                                          OpenMode mode) {
   const NodePointer parent = nodes_.Get(parent_id);
   nodes_.RecordChange(*parent);
   // No other node has this id.
   const NodePointer node = nodes_.Register(parent, name, {.id = ~nodes_.sequence()});
   node->is_provisional = true;
-  AddHandle(*node, access);
-  return {.id = node->id, .attributes = Describe(*node).attributes};
+  const HandleId handle_id = AddHandle(node, mode);
+  return {{.id = node->id, .attributes = Describe(*node).attributes}, handle_id};
 }
 
-Async<Result<NodeInfo>> FileSystem::CompleteCreation(NodeId id, NewEntry new_entry,
-                                                     bool is_exclusive) {
-  const NodePointer node = nodes_.Get(id);
+Async<Result<NodeInfo>> FileSystem::CompleteCreation(HandleId handle_id, Creation creation) {
+  Handle& handle = handles_.at(handle_id);
+  const NodePointer node = handle.node;
   NodeLock lock(loop_, node);
   co_await lock;
-  Result<Entry> entry = co_await CreateEntry(node->parent, node->name, std::move(new_entry));
+  node->refreshed_at = loop_.Now();
+  Result<Entry> entry = co_await CreateOrFindEntry(node, creation, handle.mode);
   nodes_.RecordChange(*node);
-  if (!entry.ok()) {
-    // If another host was faster, the kernel then opens that file, and checks its mode.
-    const bool is_repeated = entry.code() == ErrorCode::kExists && !is_exclusive;
-    node->file->error = is_repeated ? MakeStaleError() : entry.status();
-    MarkDiverged(*node);
-    co_return node->file->error;
+  Status status = entry.status();
+  if (entry.ok()) {
+    nodes_.RemoveOpenNode(*node);
+    node->entry = std::move(*entry);
+    nodes_.AddOpenNode(*node);
+    ReplaceDraft(*node->file, Draft(CreateContents(node->entry)));
+    node->file->published_size = node->entry.size;
+    node->has_stale_size = node->entry.size > 0;
+    if (creation.truncates && node->entry.size > 0) {
+      status = co_await BeginOverwrite(handle, creation.thread);
+    }
   }
-  nodes_.RemoveOpenNode(*node);
-  node->entry = std::move(*entry);
+  if (!status.ok()) {
+    handle.error = node->file->rename_error = status;
+    nodes_.MarkStale(*node);
+    co_return status;
+  }
   node->is_provisional = false;
-  nodes_.AddOpenNode(*node);
   co_return Describe(*node);
+}
+
+// If another client was faster, the call opens that client's file. The kernel checks no mode then,
+// so in a doubtful case ESTALE makes it repeat the call, which it does only once.
+Async<Result<Entry>> FileSystem::CreateOrFindEntry(NodePointer node, const Creation& creation,
+                                                   OpenMode mode) {
+  for (ConflictHistory history;;) {
+    Result<Entry> entry = co_await CreateEntry(node->parent, node->name, creation.new_entry);
+    if (entry.code() != ErrorCode::kExists || creation.is_exclusive) co_return entry;
+    entry = co_await ReadConflictingEntry(Target(node), history);
+    if (entry.code() == ErrorCode::kNotFound) continue;
+    if (!entry.ok()) co_return entry;
+    const struct stat file = Describe(Node{.entry = *entry}).attributes;
+    const struct stat directory = Describe(*node->parent).attributes;
+    if (!IsCertainlyPermitted(file, directory, creation, mode)) co_return MakeStaleError();
+    if (mode.can_write) RIDGEWAY_CO_RETURN_IF_ERROR(co_await CheckWritable(node));
+    co_return entry;
+  }
 }
 
 Async<Result<Entry>> FileSystem::CreateEntry(NodePointer parent, std::string_view name,
                                              NewEntry new_entry) {
+  RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(parent, loop_.Now()));
   Attributes attributes{
       .mode = new_entry.mode & kMaxMode, .uid = new_entry.owner.uid, .gid = new_entry.owner.gid};
   if (const struct stat inherited = Describe(*parent).attributes; inherited.st_mode & S_ISGID) {
@@ -79,9 +125,10 @@ Async<Status> FileSystem::Remove(NodeId parent_id, std::string name, EntryType t
   Status status;
   bool is_same_entry = true;
   if (type == EntryType::kDirectory) {
+    RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(parent, loop_.Now()));
     status = co_await calls_.Rmdir(Target(parent, name));
   } else {
-    const Result<Entry> deleted = co_await calls_.Delete(Target(parent, name));
+    const Result<Entry> deleted = co_await DeleteFile(parent, name, node);
     status = deleted.status();
     is_same_entry = deleted.ok() && node && deleted->id == node->entry.id;
   }
@@ -89,6 +136,24 @@ Async<Status> FileSystem::Remove(NodeId parent_id, std::string name, EntryType t
   if (status.ok()) DetachRemoved(versions, is_same_entry);
   if (!status.ok()) CheckAncestors(node && node->entry.is_directory() ? node : parent, status);
   co_return status;
+}
+
+// Deletes only a version that was seen before `parent` was verified, and so is no file of a
+// directory that has replaced it.
+Async<Result<Entry>> FileSystem::DeleteFile(NodePointer parent, std::string_view name,
+                                            NodePointer node) {
+  DeleteOptions options;
+  if (node && !node->is_provisional) options.if_version = node->entry.version;
+  for (ConflictHistory history;;) {
+    RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(parent, loop_.Now()));
+    Result<Entry> entry = co_await calls_.Delete(Target(parent, name), options);
+    if (entry.code() != ErrorCode::kVersionMismatch) co_return entry;
+    entry = co_await ReadConflictingEntry(Target(parent, name), history);
+    if (!entry.ok()) co_return entry;
+    options.if_version = entry->version;
+    // The version of a file that is being appended to could change during each verification.
+    if (node && entry->id == node->entry.id) options.if_version.reset();
+  }
 }
 
 Async<Status> FileSystem::Rename(NodeId parent_id, std::string name, NodeId new_parent_id,
@@ -115,9 +180,16 @@ Async<Status> FileSystem::Rename(NodeId parent_id, std::string name, NodeId new_
   // writer of an older version gets its error from close.
   for (const NodePointer& version : sources) {
     if (!version->file) continue;
-    const Status status = co_await Publish(version);
+    // The kernel has locked only the source's inode against writes.
+    const Status status = co_await Publish(
+        version, version == source ? PartialAppendPolicy::kPublish : PartialAppendPolicy::kKeep);
     if (version == source) RIDGEWAY_CO_RETURN_IF_ERROR(status);
+    if (!version->is_stale) RIDGEWAY_CO_RETURN_IF_ERROR(version->file->rename_error);
   }
+  const TimePoint published_at = loop_.Now();
+  if (new_parent->parent) StartRefresh(new_parent);
+  RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(parent, published_at));
+  RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(new_parent, published_at));
   RIDGEWAY_CO_RETURN_IF_ERROR(co_await RetainObjects(destinations));
   const RenameOptions options{.replace = replace};
   const Result<std::optional<Entry>> replaced =
@@ -137,7 +209,7 @@ Async<Status> FileSystem::Rename(NodeId parent_id, std::string name, NodeId new_
 void FileSystem::DetachRemoved(const std::vector<NodePointer>& versions, bool is_same_entry) {
   for (const NodePointer& version : versions) {
     version->is_unlinked |= is_same_entry;
-    nodes_.Detach(*version);
+    version->entry.is_directory() ? nodes_.MarkStale(*version) : nodes_.Detach(*version);
   }
 }
 

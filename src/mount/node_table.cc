@@ -32,6 +32,7 @@ void NodeTable::VisitNodes(absl::FunctionRef<void(Node&)> visit) const {
 NodePointer NodeTable::Register(const NodePointer& parent, std::string_view name, Entry entry) {
   NodePointer node = FindChild(*parent, name);
   if (!node || !IsSameNode(node->entry, entry)) {
+    if (node && (node->entry.is_directory() || node->entry.id == entry.id)) node->is_stale = true;
     if (node) Detach(*node);
     node = std::make_shared<Node>();
     node->id = ++last_id_;
@@ -73,14 +74,38 @@ void NodeTable::AddOpenNode(const Node& node) { open_nodes_.emplace(node.entry.i
 
 void NodeTable::RemoveOpenNode(const Node& node) { open_nodes_.erase({node.entry.id, node.id}); }
 
+std::vector<NodePointer> NodeTable::ListOpenNodes(uint64_t entry_id) const {
+  std::vector<NodePointer> result;
+  for (auto open = open_nodes_.lower_bound({entry_id, 0});
+       open != open_nodes_.end() && open->first == entry_id; ++open) {
+    result.push_back(Get(open->second));
+  }
+  return result;
+}
+
 std::vector<NodePointer> NodeTable::ListVersions(const NodePointer& node) const {
   if (!node) return {};
-  std::vector<NodePointer> versions = {node};
-  for (auto open = open_nodes_.lower_bound({node->entry.id, 0});
-       open != open_nodes_.end() && open->first == node->entry.id; ++open) {
-    if (open->second != node->id) versions.push_back(Get(open->second));
-  }
+  std::vector<NodePointer> versions = ListOpenNodes(node->entry.id);
+  std::erase(versions, node);
+  versions.insert(versions.begin(), node);
   return versions;
+}
+
+void NodeTable::MarkStale(Node& node) {
+  node.is_stale = true;
+  Detach(node);
+}
+
+void NodeTable::MarkCurrent(const NodePointer& node) {
+  node->is_stale = false;
+  const NodePointer other = FindChild(*node->parent, node->name);
+  // A call in progress may still use the node, although the kernel has forgotten it.
+  if (node->kernel_reference_count == 0 || other == node) return;
+  if (other && (other->file || other->is_locked || other->entry.is_directory())) return;
+  if (other) Detach(*other);
+  Attach(node);
+  AddToEvictionOrder(*node);
+  RecordChange(*node);
 }
 
 void NodeTable::Detach(Node& node) {

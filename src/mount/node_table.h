@@ -32,11 +32,15 @@ class NodeTable {
   // Each set or reset of Node::file needs one of these.
   void AddOpenNode(const Node& node);
   void RemoveOpenNode(const Node& node);
+  std::vector<NodePointer> ListOpenNodes(uint64_t entry_id) const;
   // Returns `node`, unless it is null, and the open nodes of other versions of its file.
   std::vector<NodePointer> ListVersions(const NodePointer& node) const;
 
   // The node keeps its path, but the next Register of that path creates another.
   void Detach(Node& node);
+  void MarkStale(Node& node);
+  // Undoes MarkStale. The node stays detached if another one that is in use has its name.
+  void MarkCurrent(const NodePointer& node);
   void Move(const NodePointer& node, const NodePointer& parent, std::string_view name);
 
   uint64_t sequence() const { return sequence_; }

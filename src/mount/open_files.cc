@@ -1,10 +1,6 @@
-// Handles, reads and writes.
-
-#include <spdlog/spdlog.h>
+// The calls that open, synchronize and close handles.
 
 #include "base/check.h"
-#include "base/path.h"
-#include "mount/file_identity.h"
 #include "mount/file_system.h"
 #include "mount/node_lock.h"
 
@@ -12,127 +8,215 @@ namespace ridgeway::mount {
 namespace {
 
 constexpr uint64_t kImpossibleVersion = uint64_t{1} << 53;
+constexpr size_t kMaxUnreportedErrorCount = 65536;
 
 }  // namespace
 
-Async<Status> FileSystem::Open(NodeId id, Access access) {
+Async<Result<HandleId>> FileSystem::Open(NodeId id, OpenMode mode, ThreadId thread) {
   const NodePointer node = nodes_.Get(id);
-  NodeLock lock(loop_, access == Access::kRead ? nullptr : node);
-  co_await lock;
-  if (node->has_diverged) co_return MakeStaleError();
-  if (access != Access::kRead && !node->is_unlinked) {
-    RIDGEWAY_CO_RETURN_IF_ERROR(co_await CheckWritable(node));
+  if (!node->is_unlinked) RIDGEWAY_CO_RETURN_IF_ERROR(co_await PrepareOpen(node, mode, thread));
+  HandleId handle_id = 0;
+  {
+    NodeLock lock(loop_, mode.can_write ? node : nullptr);
+    co_await lock;
+    if (mode.can_write && !node->is_unlinked) {
+      RIDGEWAY_CO_RETURN_IF_ERROR(co_await CheckWritable(node));
+    }
+    if (OpenFile* const file = node->file.get(); file && mode.can_write) {
+      if (file->has_diverged && !mode.is_append) co_return MakeStaleError();
+      // A child of the killed writer still has its descriptor.
+      if (file->overwrite && file->overwrite->IsAbandoned()) std::ignore = co_await Publish(node);
+    }
+    handle_id = AddHandle(node, mode);
+    handles_.at(handle_id).opening_thread = thread;
   }
-  AddHandle(*node, access);
-  if (access != Access::kTruncate) co_return Status();
-  const Status status = co_await Truncate(node, 0);
-  if (!status.ok()) RemoveHandle(*node, access);
+  co_await WaitForInvalidations(id);
+  co_return handle_id;
+}
+
+// Makes sure that the node was the current version at some time of the call. After ESTALE, the
+// kernel checks the permissions again, and repeats the call once.
+Async<Status> FileSystem::PrepareOpen(NodePointer node, OpenMode mode, ThreadId thread) {
+  if (node->is_provisional) co_return MakeStaleError();
+  const TimePoint now = loop_.Now();
+  const bool is_looked_up = TakeRecentLookup(thread, node->id);
+  const bool is_cached =
+      !mode.can_write && !node->is_stale && now - node->refreshed_at < options_.file_ttl;
+  if (!is_cached && !is_looked_up) {
+    if (HasAppendsInOtherVersion(node->entry, node))
+      co_await PublishAppends(node->entry.id, thread);
+    NodeLock lock(loop_, node);
+    co_await lock;
+    if (node->is_unlinked) co_return Status();
+    const Result<Revalidation> result = co_await Revalidate(node);
+    RIDGEWAY_CO_RETURN_IF_ERROR(result.status());
+    if (*result == Revalidation::kRefreshed) {
+      if (!node->is_stale) recent_lookups_.Record(thread, node->id, loop_.Now());
+      co_return MakeStaleError();
+    }
+    // Other handles keep a stale node's version. Only a mere append does not depend on it.
+    if (*result == Revalidation::kStale && (mode.can_read || !mode.is_append)) {
+      co_return MakeStaleError();
+    }
+    if (*result == Revalidation::kMissing && mode.can_write) co_return MakeStaleError();
+  }
+  if (!mode.can_write) co_return Status();
+  co_return co_await VerifyDirectory(node->parent, now);
+}
+
+// Finds a seal or a missing grant now, since many programs ignore the result of close. A file that
+// is missing was removed after the lookup, and so counts as removed after the `open`.
+Async<Status> FileSystem::CheckWritable(NodePointer node) {
+  const UpdateOptions probe{.if_version = kImpossibleVersion};
+  const Result<Entry> refusal = co_await calls_.Update(Target(node), probe);
+  RIDGEWAY_CHECK(!refusal.ok());
+  if (refusal.code() == ErrorCode::kVersionMismatch) co_return Status();
+  if (refusal.code() == ErrorCode::kNotFound) co_return Status();
+  if (refusal.code() == ErrorCode::kOutcomeUnknown) co_return Status(ErrorCode::kUnavailable);
+  co_return ToStaleIfMissing(refusal.status());
+}
+
+Async<Status> FileSystem::Flush(HandleId handle_id, ThreadId thread) {
+  Handle& handle = handles_.at(handle_id);
+  const NodePointer node = handle.node;
+  Status status;
+  {
+    NodeLock lock(loop_, node);
+    co_await lock;
+    bool is_foreign_overwrite = false;
+    if (node->file->overwrite && !handle.mode.can_write) {
+      const pid_t process_id = co_await RunOnWorker([&] { return host_.GetProcessId(thread); });
+      is_foreign_overwrite = !node->file->overwrite->is_killed_by_process.contains(process_id);
+    }
+    status = handle.error;
+    if (status.ok() && !is_foreign_overwrite) status = co_await Publish(node);
+  }
+  if (HasAppendsInOtherVersion(node->entry, node)) co_await PublishAppends(node->entry.id, thread);
+  if (const auto unreported = unreported_errors_.extract(node->entry.id);
+      unreported && status.ok()) {
+    status = unreported.mapped();
+  }
+  if (!status.ok()) co_await WaitForInvalidations(node->id);
   co_return status;
 }
 
-Async<Status> FileSystem::Read(NodeId id, uint64_t offset, size_t byte_count,
-                               std::function<void(std::string_view)> deliver) {
-  const NodePointer node = nodes_.Get(id);
-  OpenFile& file = *node->file;  // Once `deliver` has run, Release may destroy it.
-  if (node->has_diverged) co_return file.error.ok() ? MakeStaleError() : file.error;
-  Status status = co_await ReadDraft(file, offset, byte_count, deliver);
-  if (status.ok()) co_return status;
-
-  // The read may have overlapped a truncation, or its objects may have been replaced.
-  NodeLock lock(loop_, node);
-  co_await lock;
-  if (node->has_diverged) co_return MakeStaleError();
-  const Status reload_status = co_await ReloadDraft(node, /*is_append=*/false);
-  status = co_await ReadDraft(file, offset, byte_count, deliver);
-  if (status.ok()) co_return status;
-  spdlog::warn("cannot read {}: {}", QuoteText(calls_.GetPath(Target(node))), status.message());
-  co_return reload_status.ok() ? status : reload_status;
+Async<Status> FileSystem::Close(HandleId handle_id, ThreadId thread, uint64_t lock_owner) {
+  Handle& handle = handles_.at(handle_id);
+  Status status;
+  if (handle.mode.can_write) status = co_await PublishAtClose(handle, thread);
+  locks_.RemoveByOwner(handle.node->entry.id, lock_owner);
+  if (!status.ok()) co_await WaitForInvalidations(handle.node->id);
+  co_return status;
 }
 
-Async<Status> FileSystem::Write(NodeId id, uint64_t offset, std::string data, bool is_append) {
-  const NodePointer node = nodes_.Get(id);
+// The kernel also closes the descriptors of a killed process, and those that a child has inherited.
+Async<Status> FileSystem::PublishAtClose(Handle& handle, ThreadId thread) {
+  const NodePointer node = handle.node;
   NodeLock lock(loop_, node);
   co_await lock;
-  is_append = is_append && offset == node->file->GetVisibleSize();
-  const DraftChange write = [&](Draft& draft) {
-    return draft.Write(is_append ? draft.size() : offset, data);
-  };
-  co_return co_await ChangeDraft(node, is_append, write);
+  handle.opening_thread.reset();
+  RIDGEWAY_CO_RETURN_IF_ERROR(handle.error);
+  OpenFile& file = *node->file;
+  if (file.overwrite) {
+    const std::pair<pid_t, bool> caller = co_await RunOnWorker(
+        [&] { return std::pair(host_.GetProcessId(thread), host_.IsKilled(thread)); });
+    const auto writer = file.overwrite->is_killed_by_process.find(caller.first);
+    if (writer == file.overwrite->is_killed_by_process.end()) co_return Status();
+    writer->second = caller.second;
+    if (caller.second) co_return Status();
+  }
+  const std::optional<PartialAppend>& partial = file.partial_append;
+  bool is_complete = !partial || (partial->handle == &handle && partial->thread == thread);
+  if (!is_complete && partial->handle == &handle) {
+    is_complete = co_await RunOnWorker([&] {
+      const pid_t process_id = host_.GetProcessId(partial->thread);
+      return process_id == 0 || process_id == host_.GetProcessId(thread);
+    });
+  }
+  co_return co_await Publish(
+      node, is_complete ? PartialAppendPolicy::kPublish : PartialAppendPolicy::kKeep);
 }
 
-Async<Status> FileSystem::Flush(NodeId id) {
-  const NodePointer node = nodes_.Get(id);
-  NodeLock lock(loop_, node);
-  co_await lock;
-  co_return co_await Publish(node);
-}
-
-Async<Status> FileSystem::Close(NodeId id, std::function<bool()> is_caller_killed) {
-  const NodePointer node = nodes_.Get(id);
+Async<Status> FileSystem::Release(HandleId handle_id) {
+  Handle& handle = handles_.at(handle_id);
+  const NodePointer node = handle.node;
+  locks_.RemoveByHandle(node->entry.id, handle_id);
   NodeLock lock(loop_, node);
   co_await lock;
   OpenFile& file = *node->file;
-  if (file.drops_contents) {
-    file.is_abandoned = co_await RunOnWorker([&] { return is_caller_killed(); });
-  }
-  if (file.is_abandoned) co_return Status();
-  co_return co_await Publish(node);
-}
-
-Async<Status> FileSystem::Release(NodeId id, Access access) {
-  const NodePointer node = nodes_.Get(id);
-  NodeLock lock(loop_, node);
-  co_await lock;
+  if (file.partial_append && file.partial_append->handle == &handle) file.partial_append.reset();
+  const bool is_last_writer = std::ranges::none_of(
+      file.writers, [&](const Handle* writer) { return writer != &handle && writer->has_changes; });
   Status status;
-  if (access != Access::kRead && node->file->writer_count == 1) {
-    if (node->file->is_abandoned && !node->is_unlinked) {
-      spdlog::warn("{} keeps its former contents, because its writer was killed",
-                   QuoteText(calls_.GetPath(Target(node))));
-      node->file->error = MakeStaleError();
-      MarkDiverged(*node);
+  // A shared mapping can write after the last close.
+  if (handle.has_changes && (is_last_writer || !file.overwrite)) {
+    const bool is_abandoned = file.overwrite && file.overwrite->IsAbandoned();
+    status = co_await Publish(node, PartialAppendPolicy::kKeep);
+    if (!status.ok() && !is_abandoned && unreported_errors_.size() < kMaxUnreportedErrorCount) {
+      unreported_errors_[node->entry.id] = status;
     }
-    status = co_await Publish(node);  // A shared mapping can write after the last close.
   }
-  RemoveHandle(*node, access);
+  RemoveHandle(handle_id);
   co_return status;
 }
 
-Draft FileSystem::CreateDraft(const Entry& entry) const {
-  RIDGEWAY_CHECK(store_ != nullptr);
-  const std::optional<Layout> layout = entry.GetAttributes().layout;
-  return Draft(std::make_shared<Contents>(*store_, entry.size, entry.locations,
-                                          layout ? layout : options_.default_layout));
-}
-
-// To close or delete an object may block, so a worker destroys the former draft.
-void FileSystem::ReplaceDraft(OpenFile& file, Draft draft) {
-  std::swap(file.draft, draft);
-  if (draft.HasSameObjects(file.draft) || !draft.HasOpenObjects()) return;
-  host_.RunOnWorker([former = std::move(draft)] {}, nullptr);
-}
-
-void FileSystem::AddHandle(Node& node, Access access) {
-  if (!node.file) {
-    node.file = std::make_unique<OpenFile>(CreateDraft(node.entry));
-    nodes_.AddOpenNode(node);
+// An unmount drops the requests for Release that the kernel has queued.
+Async<Status> FileSystem::PublishOpenFiles() {
+  std::vector<NodePointer> nodes;
+  for (const auto& [handle_id, handle] : handles_) {
+    if (handle.has_changes && !handle.node->file->overwrite) nodes.push_back(handle.node);
   }
-  ++node.file->handle_count;
-  if (access == Access::kRead) return;
-  ++node.file->writer_count;
-  nodes_.RecordChange(node);  // No earlier lookup may detach it now.
+  Status first_failure;
+  size_t pending_count = nodes.size();
+  Event is_done(loop_);
+  const auto publish = [this](NodePointer node) -> Async<Status> {
+    NodeLock lock(loop_, node);
+    co_await lock;
+    co_return co_await Publish(node);
+  };
+  for (const NodePointer& node : nodes) {
+    Spawn(publish(node), [&](const Status& status) {
+      if (first_failure.ok()) first_failure = status;
+      if (--pending_count == 0) is_done.Set();
+    });
+  }
+  if (!nodes.empty()) co_await is_done.Wait();
+  co_return first_failure;
 }
 
-void FileSystem::RemoveHandle(Node& node, Access access) {
-  if (access != Access::kRead) --node.file->writer_count;
+HandleId FileSystem::AddHandle(const NodePointer& node, OpenMode mode) {
+  if (!node->file) {
+    node->file = std::make_unique<OpenFile>(Draft(CreateContents(node->entry)));
+    nodes_.AddOpenNode(*node);
+  }
+  Handle& handle = handles_[++last_handle_id_] = {node, mode};
+  ++node->file->handle_count;
+  node->file->reader_count += mode.can_read;
+  if (mode.can_write) {
+    node->file->writers.push_back(&handle);
+    nodes_.RecordChange(*node);  // No earlier lookup may detach it now.
+  }
+  return last_handle_id_;
+}
+
+void FileSystem::RemoveHandle(HandleId handle_id) {
+  const auto removed = handles_.extract(handle_id);
+  const Handle& handle = removed.mapped();
+  Node& node = *handle.node;
+  std::erase(node.file->writers, &handle);
+  node.file->reader_count -= handle.mode.can_read;
+  if (std::ranges::all_of(node.file->writers, &Status::ok, &Handle::error)) {
+    node.file->rename_error = Status();
+  }
   if (--node.file->handle_count > 0) return;
+  RIDGEWAY_CHECK(!node.file->is_dirty || node.is_unlinked);
   nodes_.RemoveOpenNode(node);
   std::unique_ptr<OpenFile> file = std::move(node.file);
+  if (file->has_diverged) {
+    node.has_stale_size = true;
+    InvalidatePages(node);
+  }
   if (file->draft.HasOpenObjects()) host_.RunOnWorker([file = std::move(file)] {}, nullptr);
-}
-
-void FileSystem::MarkDiverged(Node& node) {
-  node.has_diverged = true;
-  nodes_.Detach(node);
 }
 
 // Keeps open files readable if the collector frees their objects soon after their removal.
@@ -145,82 +229,6 @@ Async<Status> FileSystem::RetainObjects(const std::vector<NodePointer>& nodes) {
     }));
   }
   co_return Status();
-}
-
-// Finds a seal or a missing grant now, since many programs ignore the result of close.
-Async<Status> FileSystem::CheckWritable(NodePointer node) {
-  if (options_.file_ttl > 0s) {
-    const Result<Entry> entry = co_await calls_.Lookup(Target(node));
-    RIDGEWAY_CO_RETURN_IF_ERROR(ToStaleIfMissing(entry.status()));
-    if (!IsSameNode(node->entry, *entry)) co_return MakeStaleError();
-  }
-  const UpdateOptions probe{.if_version = kImpossibleVersion};
-  const Result<Entry> refusal = co_await calls_.Update(Target(node), probe);
-  RIDGEWAY_CHECK(!refusal.ok());
-  if (refusal.code() == ErrorCode::kVersionMismatch) co_return Status();
-  if (refusal.code() == ErrorCode::kOutcomeUnknown) co_return Status(ErrorCode::kUnavailable);
-  co_return ToStaleIfMissing(refusal.status());
-}
-
-Async<Status> FileSystem::ReadDraft(const OpenFile& file, uint64_t offset, size_t byte_count,
-                                    const std::function<void(std::string_view)>& deliver) {
-  Draft snapshot = file.draft;
-  co_return co_await RunOnWorker([&] {
-    Draft draft = std::move(snapshot);
-    const uint64_t start = std::min(offset, draft.size());
-    const size_t size = std::min<uint64_t>(byte_count, draft.size() - start);
-    const auto buffer = std::make_unique_for_overwrite<char[]>(size);
-    Status status = draft.Read(start, {buffer.get(), size});
-    if (status.ok()) deliver({buffer.get(), size});
-    return status;
-  });
-}
-
-// After an error of the store, follows a repair of the locations, or for an append any change of
-// the contents. Fails if the file has changed in another way.
-Async<Status> FileSystem::ReloadDraft(NodePointer node, bool is_append) {
-  OpenFile& file = *node->file;
-  if (file.is_dirty || node->is_unlinked) co_return Status();
-  Result<Entry> entry = co_await calls_.Lookup(Target(node));
-  if (entry.code() == ErrorCode::kUnavailable) co_return Status();
-  if (!entry.ok() || entry->id != node->entry.id) co_return MakeStaleError();
-  if (!IsRepairOf(node->entry, *entry) && !IsSameNode(node->entry, *entry)) {
-    if (!is_append) co_return MakeStaleError();
-    file.foreign_bytes += entry->size - node->entry.size;
-    MarkDiverged(*node);
-  }
-  nodes_.SetEntry(*node, std::move(*entry));
-  ReplaceDraft(file, CreateDraft(node->entry));
-  co_return Status();
-}
-
-Async<Status> FileSystem::ChangeDraft(NodePointer node, bool is_append, const DraftChange& change) {
-  OpenFile& file = *node->file;
-  RIDGEWAY_CO_RETURN_IF_ERROR(file.error);
-  if (node->has_diverged && !is_append) co_return MakeStaleError();
-  for (bool is_reloaded = false;; is_reloaded = true) {
-    Draft draft = file.draft;
-    const Status status = co_await RunOnWorker([&] { return change(draft); });
-    ReplaceDraft(file, std::move(draft));
-    if (status.ok()) break;
-    if (is_reloaded || file.is_dirty || status.code() != ErrorCode::kIoError) {
-      spdlog::warn("cannot write {}: {}", QuoteText(calls_.GetPath(Target(node))),
-                   status.message());
-      co_return status;
-    }
-    RIDGEWAY_CO_RETURN_IF_ERROR(co_await ReloadDraft(node, is_append));
-  }
-  file.has_only_appends = is_append && (file.has_only_appends || !file.is_dirty);
-  file.drops_contents |= file.draft.size() == 0 && node->entry.size > 0;
-  file.is_abandoned = false;
-  file.is_dirty = true;
-  file.mtime_ns = loop_.GetWallTimeNs();
-  co_return Status();
-}
-
-Async<Status> FileSystem::Truncate(NodePointer node, uint64_t size) {
-  const DraftChange truncate = [&](Draft& draft) { return draft.Truncate(size); };
-  co_return co_await ChangeDraft(node, /*is_append=*/false, truncate);
 }
 
 }  // namespace ridgeway::mount

@@ -18,6 +18,7 @@ struct Options {
   std::string root_path = "/";  // Canonical.
   Duration directory_ttl = 5s;
   Duration file_ttl = 0s;
+  Duration conflict_timeout = 10s;  // For how long a call is repeated after conflicts.
   size_t max_cached_names = 500'000;
   std::optional<Layout> default_layout;  // Of files that have no layout.
   Owner default_owner;                   // Of entries that have no owner.

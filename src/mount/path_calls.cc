@@ -106,10 +106,9 @@ Async<Result<Entry>> PathCalls::Update(Target target, UpdateOptions options) {
       target, [&](const std::string& path, auto done) { client_.Update(path, options, done); });
 }
 
-Async<Result<Entry>> PathCalls::Delete(Target target) {
-  return Call<Result<Entry>>(std::move(target), [this](const std::string& path, auto done) {
-    client_.Delete(path, done);
-  });
+Async<Result<Entry>> PathCalls::Delete(Target target, DeleteOptions options) {
+  co_return co_await Call<Result<Entry>>(
+      target, [&](const std::string& path, auto done) { client_.Delete(path, options, done); });
 }
 
 Async<Status> PathCalls::Rmdir(Target target) {

@@ -35,7 +35,7 @@ class PathCalls {
   Async<Result<Entry>> Create(Target target, CreateOptions options);
   Async<Result<Entry>> Mkdir(Target target, MkdirOptions options);
   Async<Result<Entry>> Update(Target target, UpdateOptions options);
-  Async<Result<Entry>> Delete(Target target);
+  Async<Result<Entry>> Delete(Target target, DeleteOptions options);
   Async<Status> Rmdir(Target target);
   Async<Result<DirectoryPage>> ListPage(Target target, ListPageOptions options);
 

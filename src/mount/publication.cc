@@ -3,12 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "base/path.h"
 #include "mount/file_identity.h"
 #include "mount/file_system.h"
 
 namespace ridgeway::mount {
 namespace {
+
+// A private view that no handle can read is dropped once it has this many appended bytes.
+constexpr uint64_t kMaxUnreadViewBytes = 16 << 20;
 
 // True if `status` proves that a write was not applied, and never will be.
 bool IsRefusal(const Status& status) {
@@ -18,11 +22,14 @@ bool IsRefusal(const Status& status) {
 }
 
 UpdateOptions BuildUpdate(const OpenFile& file, const Entry& base, uint64_t size,
-                          const std::vector<Location>& locations) {
-  UpdateOptions update{
-      .size = size, .locations = locations, .mtime_ns = file.mtime_ns, .if_version = base.version};
+                          const std::vector<Location>& locations, int64_t now_ns) {
+  // Other hosts see the change only now, and may have compared the file's time in the meantime.
+  UpdateOptions update{.size = size,
+                       .locations = locations,
+                       .mtime_ns = file.has_explicit_mtime ? file.mtime_ns : now_ns,
+                       .if_version = base.version};
   if (locations.size() > 1) update.attributes.layout = {LayoutKind::kConcatenation};
-  if (!file.has_only_appends && base.size > 0) {
+  if (file.change_kind != ChangeKind::kAppends && base.size > 0) {
     update.attributes.user_attributes = AdvanceGeneration(base);
   }
   return update;
@@ -30,77 +37,197 @@ UpdateOptions BuildUpdate(const OpenFile& file, const Entry& base, uint64_t size
 
 }  // namespace
 
-Async<Status> FileSystem::Publish(NodePointer node) {
-  OpenFile& file = *node->file;
-  if (!file.error.ok() || !file.is_dirty || node->is_unlinked) co_return file.error;
-  std::optional<PendingObject> unpublished;
-  const Status status = co_await PublishDraft(node, unpublished);
-  nodes_.RecordChange(*node);
-  if (status.ok()) co_return status;
-  spdlog::error("cannot store {}: {}", QuoteText(calls_.GetPath(Target(node))), status.ToString());
-  file.error = ToStaleIfMissing(status);
-  MarkDiverged(*node);
-  if (unpublished) {
-    (void)co_await RunOnWorker([&] { return store_->DeleteObject(*unpublished); });
+// The state of one publication. Workers use it while the loop waits for them.
+struct FileSystem::Publication {
+  Draft draft;  // The node's, without `remainder`.
+  ChangeKind change_kind;
+  uint64_t published_size;  // Of `draft`.
+  uint64_t cluster_id;
+  bool is_rebased;  // The changes follow those of another client.
+
+  std::optional<Draft> remainder;         // A partial append, which stays unpublished.
+  std::optional<Draft> tail;              // The appended bytes of a rebased draft, committed once.
+  uint64_t size = 0;                      // Of the file, in the last attempt.
+  std::vector<Location> draft_locations;  // Of `draft`, if it was committed.
+  std::vector<PendingObject> unused_objects;  // No file has them, or ever will.
+
+  Result<Draft::Committed> Commit(Draft& source) {
+    RIDGEWAY_ASSIGN_OR_RETURN(committed, source.Commit(cluster_id));
+    if (committed.new_object) AddUnusedObject(*committed.new_object);
+    size = source.size();
+    return committed;
   }
-  co_return file.error;
+
+  void AddUnusedObject(const PendingObject& object) {
+    RemoveUnusedObject(object);
+    unused_objects.push_back(object);
+  }
+
+  void RemoveUnusedObject(const PendingObject& object) {
+    std::erase_if(unused_objects,
+                  [&](const PendingObject& other) { return other.location == object.location; });
+  }
+};
+
+Async<Status> FileSystem::Publish(NodePointer node, PartialAppendPolicy policy) {
+  OpenFile& file = *node->file;
+  if (!file.is_dirty || node->is_unlinked) co_return Status();
+  if (file.overwrite && file.overwrite->IsAbandoned()) {
+    spdlog::warn("{} keeps its former contents, because its writer was killed",
+                 QuoteText(calls_.GetPath(Target(node))));
+    const Status error(ErrorCode::kIoError);
+    DiscardDraft(*node, error);
+    co_return error;
+  }
+  // Another client's append could otherwise come between the parts of one `write`.
+  if (policy == PartialAppendPolicy::kPublish) file.partial_append.reset();
+  if (file.partial_append && !file.partial_append->follows_changes) co_return Status();
+
+  auto publication = std::make_unique<Publication>(
+      file.draft, file.change_kind, file.published_size, calls_.GetClusterId(), file.has_diverged);
+  if (file.partial_append && file.has_diverged) {
+    publication->draft.DropTail(file.partial_append->offset);
+  } else if (file.partial_append) {
+    // Without the space for this copy, a split `write` is better than a lost draft.
+    const bool is_split = co_await RunOnWorker([&] {
+      Result<Draft> remainder = publication->draft.ExtractTail(file.partial_append->offset);
+      if (!remainder.ok() || !publication->draft.Truncate(file.partial_append->offset).ok()) {
+        return false;
+      }
+      publication->remainder = std::move(*remainder);
+      return true;
+    });
+    if (!is_split) file.partial_append.reset();
+  }
+
+  Result<Entry> entry = co_await PublishDraft(node, *publication);
+  const Status status = ToStaleIfMissing(entry.status());
+  Status draft_status = status;
+  if (entry.ok()) {
+    nodes_.SetEntry(*node, std::move(*entry));
+    draft_status = co_await ContinueDraft(node, *publication);
+  }
+  nodes_.RecordChange(*node);
+  if (!draft_status.ok()) {
+    spdlog::error("cannot store {}: {}", QuoteText(calls_.GetPath(Target(node))),
+                  (entry.ok() ? draft_status : entry.status()).ToString());
+    DiscardDraft(*node, draft_status);
+  }
+  if (publication->unused_objects.empty()) {
+    host_.RunOnWorker([publication = std::move(publication)] {}, nullptr);
+    co_return status;
+  }
+  co_await RunOnWorker([&] {
+    for (const PendingObject& object : publication->unused_objects) {
+      std::ignore = store_->DeleteObject(object);
+    }
+    publication.reset();
+    return true;
+  });
+  co_return status;
 }
 
-// Leaves in `unpublished` an object that certainly belongs to no file.
-Async<Status> FileSystem::PublishDraft(NodePointer node,
-                                       std::optional<PendingObject>& unpublished) {
-  OpenFile& file = *node->file;
+// Returns the published entry.
+Async<Result<Entry>> FileSystem::PublishDraft(NodePointer node, Publication& publication) {
+  const OpenFile& file = *node->file;
   Entry base = node->entry;
-  const uint64_t append_offset = base.size;
-  const uint64_t cluster_id = calls_.GetClusterId();
-  bool is_rebased = false;
-  uint64_t size = file.draft.size();
   Result<Draft::Committed> committed =
-      co_await RunOnWorker([&] { return Draft(file.draft).Commit(cluster_id); });
-  for (int attempt = 0; committed.ok(); ++attempt) {
-    UpdateOptions update = BuildUpdate(file, base, size, committed->locations);
-    unpublished.reset();
-    Result<Entry> entry = co_await calls_.Update(Target(node), std::move(update));
-    if (entry.ok()) {
-      if (committed->new_object) {
+      co_await RunOnWorker([&] { return CommitAttempt(publication, base); });
+  for (ConflictHistory history;;) {
+    if (committed.ok()) {
+      const std::optional<PendingObject>& new_object = committed->new_object;
+      UpdateOptions update =
+          BuildUpdate(file, base, publication.size, committed->locations, loop_.GetWallTimeNs());
+      Result<Entry> updated = co_await calls_.Update(Target(node), std::move(update));
+      if (new_object && !IsRefusal(updated.status())) publication.RemoveUnusedObject(*new_object);
+      if (updated.ok() && new_object) {
         const Status status =
-            co_await RunOnWorker([&] { return store_->ConfirmObject(*committed->new_object); });
+            co_await RunOnWorker([&] { return store_->ConfirmObject(*new_object); });
         if (!status.ok()) co_return Status(ErrorCode::kOutcomeUnknown, status.message());
       }
-      if (is_rebased) {
-        file.foreign_bytes += base.size - append_offset;
-        MarkDiverged(*node);
-      }
-      nodes_.SetEntry(*node, std::move(*entry));
-      file.is_dirty = file.drops_contents = file.is_abandoned = false;
-      ReplaceDraft(file, CreateDraft(node->entry));
-      co_return Status();
+      if (updated.code() != ErrorCode::kVersionMismatch) co_return updated;
+    } else if (!publication.tail) {
+      co_return committed.status();
     }
-    if (IsRefusal(entry.status())) unpublished = committed->new_object;
-    if (entry.code() == ErrorCode::kVersionMismatch) {
-      entry = co_await ReadConflictingEntry(node, attempt);
-    }
-    if (!entry.ok()) co_return entry.status();
+    // A merge also fails if the objects of `base` have been replaced and freed.
+    Result<Entry> entry = co_await ReadConflictingEntry(Target(node), history);
+    if (!entry.ok()) co_return entry;
     if (entry->id != base.id) co_return MakeStaleError();
-
-    const bool is_overwrite = !file.has_only_appends && !file.draft.UsesBase();
-    const bool has_conflict =
-        !IsSameNode(base, *entry) && !(is_overwrite && IsRepairOf(base, *entry));
-    if (has_conflict && !file.has_only_appends) co_return MakeStaleError();
+    const bool is_same_node = IsSameNode(base, *entry);
+    if (is_same_node && !committed.ok()) co_return committed.status();
+    if (!is_same_node && !publication.is_rebased && !IsRepairOf(base, *entry)) {
+      nodes_.MarkStale(*node);
+      if (publication.change_kind == ChangeKind::kOther) co_return MakeStaleError();
+      publication.is_rebased = true;
+    }
     base = std::move(*entry);
-    if (!has_conflict) continue;
-
-    // An append does not depend on the former contents, so it follows those of the winner.
-    is_rebased = true;
-    size = base.size + file.draft.size() - append_offset;
-    committed = co_await RunOnWorker([&]() -> Result<Draft::Committed> {
-      Draft draft = CreateDraft(base);
-      RIDGEWAY_RETURN_IF_ERROR(draft.AppendTail(file.draft, append_offset));
-      if (unpublished) RIDGEWAY_RETURN_IF_ERROR(store_->DeleteObject(*unpublished));
-      return draft.Commit(cluster_id);
+    if (is_same_node) continue;
+    committed = co_await RunOnWorker([&] {
+      if (!publication.is_rebased) publication.draft.ReplaceBase(CreateContents(base));
+      return CommitAttempt(publication, base);
     });
   }
-  co_return committed.status();
+}
+
+// Returns the objects of an update of `base`. It blocks.
+Result<Draft::Committed> FileSystem::CommitAttempt(Publication& publication,
+                                                   const Entry& base) const {
+  if (!publication.is_rebased) {
+    RIDGEWAY_ASSIGN_OR_RETURN(committed, publication.Commit(publication.draft));
+    publication.draft_locations = committed.locations;
+    return committed;
+  }
+  if (publication.change_kind == ChangeKind::kTruncation) {
+    Draft draft(CreateContents(base));
+    RIDGEWAY_RETURN_IF_ERROR(draft.Truncate(publication.draft.size()));
+    return publication.Commit(draft);
+  }
+  RIDGEWAY_CHECK(publication.change_kind == ChangeKind::kAppends);
+  if (!publication.tail) {
+    RIDGEWAY_ASSIGN_OR_RETURN(tail, publication.draft.ExtractTail(publication.published_size));
+    RIDGEWAY_RETURN_IF_ERROR(publication.Commit(tail).status());
+    publication.tail = std::move(tail);
+  }
+  Draft draft = publication.tail->PrependBase(CreateContents(base));
+  return publication.Commit(draft);
+}
+
+// Gives the node the draft that follows a publication. A failure loses only the partial append.
+Async<Status> FileSystem::ContinueDraft(NodePointer node, Publication& publication) {
+  OpenFile& file = *node->file;
+  const uint64_t size = publication.draft.size();
+  std::optional<Draft> next;
+  if (!publication.is_rebased) {
+    next.emplace(CreateContents(node->entry));
+  } else if (!file.has_diverged) {
+    next.emplace(std::make_shared<Contents>(*store_, size, publication.draft_locations,
+                                            Layout{LayoutKind::kConcatenation}));
+  } else if (file.reader_count == 0 && !file.partial_append &&
+             size - file.draft.base().size() > kMaxUnreadViewBytes) {
+    next.emplace(std::make_shared<Contents>(*store_, size, std::vector<Location>(), std::nullopt));
+  }
+  Status status;
+  if (next && (publication.is_rebased || publication.remainder)) {
+    status = co_await RunOnWorker([&] {
+      if (publication.is_rebased) next->base().OpenObjects();  // Its last one may be unused.
+      if (!publication.remainder) return Status();
+      RIDGEWAY_RETURN_IF_ERROR(publication.is_rebased ? next->StageEmptyTail() : Status());
+      return next->AppendTail(*publication.remainder, 0);
+    });
+  }
+  if (next) ReplaceDraft(file, std::move(*next));
+  file.has_diverged = publication.is_rebased;
+  file.published_size = size;
+  file.change_kind = ChangeKind::kAppends;
+  file.overwrite.reset();
+  file.own_attributes.reset();
+  file.rename_error = Status();
+  file.is_dirty = file.partial_append.has_value();
+  if (file.partial_append) file.partial_append->follows_changes = false;
+  for (Handle* const writer : file.writers) {
+    writer->has_changes = file.partial_append && file.partial_append->handle == writer;
+  }
+  co_return status;
 }
 
 }  // namespace ridgeway::mount

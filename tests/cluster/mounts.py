@@ -6,6 +6,7 @@ import contextlib
 import functools
 import itertools
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -139,6 +140,32 @@ def expect_errno(*error_numbers):
     with pytest.raises(OSError) as caught:
         yield
     assert caught.value.errno in error_numbers, caught.value
+
+
+@contextlib.contextmanager
+def fill_store(mount, free_bytes=0):
+    """The mount's writes beyond the offset `free_bytes` of an object fail with ENOSPC."""
+    former = resource.prlimit(mount.get_pid(), resource.RLIMIT_FSIZE)
+    resource.prlimit(mount.get_pid(), resource.RLIMIT_FSIZE, (free_bytes, former[1]))
+    try:
+        yield
+    finally:
+        resource.prlimit(mount.get_pid(), resource.RLIMIT_FSIZE, former)
+
+
+@contextlib.contextmanager
+def refuse_commits(client, directory):
+    """Publications below `directory` fail with EROFS."""
+    client.seal_tree(directory)
+    try:
+        yield
+    finally:
+        client.unseal_tree(directory)
+
+
+def append_bytes(path, data):
+    with open(path, "ab") as file:
+        file.write(data)
 
 
 def list_objects(tmp_path):

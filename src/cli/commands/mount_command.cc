@@ -67,6 +67,7 @@ Result<mount::SessionOptions> BuildOptions(Session& session, const MountArgument
   options.store_template = store;
   RIDGEWAY_ASSIGN_OR_RETURN(root_path, NormalizePath(arguments.root_path));
   options.file_system.root_path = root_path;
+  options.file_system.conflict_timeout = config.timeout;
   options.file_system.directory_ttl = FromSeconds(arguments.directory_ttl_s);
   options.file_system.file_ttl = FromSeconds(arguments.file_ttl_s);
   if (!arguments.layout.empty()) {

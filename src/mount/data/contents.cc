@@ -40,7 +40,7 @@ void Contents::OpenObjects() {
 }
 
 std::vector<uint64_t> Contents::GetPartSizes() {
-  if (layout_ ? !HasLayout(LayoutKind::kConcatenation) : !is_concatenation_) return {};
+  if (!is_concatenation_) return {};
   std::vector<uint64_t> sizes;
   for (size_t index = 0; index < locations_.size(); ++index) {
     const Result<OpenedObject> opened = GetObject(index);
@@ -62,12 +62,17 @@ Result<Contents::OpenedObject> Contents::GetObject(size_t index) {
   return objects_[index];
 }
 
+// If the objects have too few bytes, any of them may be the short one. So only the first object's
+// offset is known.
 Result<Contents::Part> Contents::FindPart(uint64_t offset) {
+  std::optional<Part> part;
   uint64_t part_offset = 0;
   for (size_t index = 0; index < locations_.size(); ++index) {
     RIDGEWAY_ASSIGN_OR_RETURN(opened, GetObject(index));
-    if (offset - part_offset < opened.size) return Part{std::move(opened), part_offset};
+    if (!part && offset - part_offset < opened.size) part = Part{opened, part_offset};
     part_offset += opened.size;
+    if (part_offset >= size_) has_all_bytes_ = true;
+    if (part && (index == 0 || has_all_bytes_)) return *part;
   }
   return Status(ErrorCode::kIoError,
                 fmt::format("the file's objects have {} bytes, expected {}", part_offset, size_));

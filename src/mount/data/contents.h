@@ -62,6 +62,7 @@ class Contents final : public ByteSource {
   std::vector<OpenedObject> objects_;
   std::atomic<size_t> copy_index_ = 0;  // Of the last copy that could be read.
   std::atomic<bool> has_open_objects_ = false;
+  std::atomic<bool> has_all_bytes_ = false;  // The objects' total is known to reach `size_`.
   std::atomic<bool> is_concatenation_;
 };
 

@@ -16,6 +16,10 @@ constexpr uint64_t kMergeFactor = 8;
 constexpr uint64_t kMaxMergedBytes = 64 << 20;
 constexpr size_t kUnlimitedMergePartCount = 512;  // From here on, kMaxMergedBytes does not apply.
 
+// After a change of the base, a merge repeats a copy. So it waits for this many parts, and for a
+// staged object that is no larger than kCopyBlockBytes.
+constexpr size_t kDeferredMergePartCount = 48;
+
 // Copies the range from `start` to `end` to a range of `destination` that is still beyond its end.
 Status CopyRange(ByteSource& source, uint64_t start, uint64_t end, StagedObject& destination,
                  uint64_t destination_offset) {
@@ -70,19 +74,32 @@ uint64_t Draft::SkipHole(uint64_t offset) {
 Status Draft::Write(uint64_t offset, std::string_view data) {
   // Writes at falling offsets would otherwise copy the staged object once for each part.
   RIDGEWAY_RETURN_IF_ERROR(StageFrom(staged_ && offset < kept_bytes_ ? 0 : offset, size_));
-  if (Status status = staged_->Write(offset - kept_bytes_, data); !status.ok()) {
-    // A partial write beyond the end would reappear in a later hole.
-    RIDGEWAY_RETURN_IF_ERROR(staged_->Resize(size_ - kept_bytes_));
+  const uint64_t staged_offset = offset - kept_bytes_;
+  std::string former(std::min(data.size(), size_ - std::min(offset, size_)), '\0');
+  RIDGEWAY_RETURN_IF_ERROR(staged_->Read(std::min(offset, size_) - kept_bytes_, former));
+  Status status = staged_->Write(staged_offset, data);
+  if (status.ok()) {
+    size_ = std::max(size_, offset + data.size());
     return status;
   }
-  size_ = std::max(size_, offset + data.size());
-  return {};
+  // A part of the bytes may have been written. Those beyond the end would reappear in a later hole.
+  // The restoration of the others can fail where the write did, so only its effect counts.
+  const Result<uint64_t> staged_bytes = staged_->GetSize();
+  bool is_restored = (staged_bytes.ok() && *staged_bytes == size_ - kept_bytes_) ||
+                     staged_->Resize(size_ - kept_bytes_).ok();
+  if (!former.empty()) {
+    std::ignore = staged_->Write(staged_offset, former);
+    std::string current(former.size(), '\0');
+    is_restored &= staged_->Read(staged_offset, current).ok() && current == former;
+  }
+  return is_restored ? status : Status(ErrorCode::kCorruption, status.message());
 }
 
 Status Draft::Truncate(uint64_t size) {
   if (size == 0) {
     staged_ = nullptr;
-    kept_part_count_ = kept_bytes_ = 0;
+    kept_part_count_ = 0;
+    kept_bytes_ = 0;
   } else {
     RIDGEWAY_RETURN_IF_ERROR(StageFrom(size, std::min(size, size_)));
     RIDGEWAY_RETURN_IF_ERROR(staged_->Resize(size - kept_bytes_));
@@ -98,14 +115,74 @@ Status Draft::AppendTail(Draft& source, uint64_t start) {
   return {};
 }
 
-Result<Draft::Committed> Draft::Commit(uint64_t cluster_id) {
-  Committed committed{base_->locations()};
-  committed.locations.resize(kept_part_count_);
-  if (size_ > kept_bytes_) {
-    RIDGEWAY_ASSIGN_OR_RETURN(object, staged_->Commit(cluster_id));
-    committed.locations.push_back(committed.new_object.emplace(object).location);
+Status Draft::StageEmptyTail() {
+  if (staged_) return {};
+  RIDGEWAY_ASSIGN_OR_RETURN(staged, base_->store().CreateObject());
+  staged_ = std::move(staged);
+  return {};
+}
+
+void Draft::DropTail(uint64_t size) {
+  RIDGEWAY_CHECK(size >= kept_bytes_ && size <= size_);
+  size_ = size;
+}
+
+void Draft::ReplaceBase(std::shared_ptr<Contents> base) {
+  RIDGEWAY_CHECK(base->size() == base_->size());
+  base_ = std::move(base);
+  kept_part_count_.reset();
+}
+
+Draft Draft::PrependBase(std::shared_ptr<Contents> base) const {
+  RIDGEWAY_CHECK(!UsesBase());
+  Draft result(std::move(base));
+  result.staged_ = staged_;
+  result.committed_object_ = committed_object_;
+  result.kept_part_count_.reset();
+  result.size_ += size_;
+  return result;
+}
+
+Result<Draft> Draft::ExtractTail(uint64_t start) {
+  Draft tail(std::make_shared<Contents>(base_->store(), 0, std::vector<Location>(), std::nullopt));
+  if (committed_object_ && start == kept_bytes_) {
+    tail.staged_ = staged_;
+    tail.committed_object_ = committed_object_;
+    tail.size_ = size_ - start;
+  } else {
+    RIDGEWAY_RETURN_IF_ERROR(tail.AppendTail(*this, start));
   }
+  return tail;
+}
+
+Result<Draft::Committed> Draft::Commit(uint64_t cluster_id) {
+  if (!kept_part_count_) RIDGEWAY_RETURN_IF_ERROR(AlignToBase());
+  Committed committed{base_->locations()};
+  committed.locations.resize(*kept_part_count_);
+  if (size_ == kept_bytes_) return committed;
+  if (!committed_object_) {
+    RIDGEWAY_ASSIGN_OR_RETURN(object, staged_->Commit(cluster_id));
+    committed_object_ = object;
+  }
+  committed.new_object = committed_object_;
+  committed.locations.push_back(committed_object_->location);
   return committed;
+}
+
+// Finds the objects of a new base that have the kept bytes, or else copies these.
+Status Draft::AlignToBase() {
+  std::vector<uint64_t> sizes = kept_bytes_ > 0 ? base_->GetPartSizes() : std::vector<uint64_t>();
+  size_t part_count = 0;
+  uint64_t total = 0;
+  while (total < kept_bytes_ && part_count < sizes.size()) total += sizes[part_count++];
+  sizes.resize(total == kept_bytes_ ? part_count : 0);
+  if (sizes.size() >= kMaxLocationCount ||
+      (sizes.size() >= kDeferredMergePartCount && size_ - kept_bytes_ <= kCopyBlockBytes)) {
+    sizes.resize(CountKeptParts(sizes));
+  }
+  if (std::reduce(sizes.begin(), sizes.end()) != kept_bytes_) return Restage(sizes, size_);
+  kept_part_count_ = sizes.size();
+  return {};
 }
 
 Status Draft::StageFrom(uint64_t offset, uint64_t end) {
@@ -118,11 +195,16 @@ Status Draft::StageFrom(uint64_t offset, uint64_t end) {
     if (total > offset) break;
   }
   sizes.resize(CountKeptParts(std::span(sizes).first(whole_part_count)));
-  const uint64_t start = std::reduce(sizes.begin(), sizes.end());
+  return Restage(sizes, end);
+}
+
+Status Draft::Restage(std::span<const uint64_t> kept_sizes, uint64_t end) {
+  const uint64_t start = std::reduce(kept_sizes.begin(), kept_sizes.end());
   RIDGEWAY_ASSIGN_OR_RETURN(staged, base_->store().CreateObject());
   RIDGEWAY_RETURN_IF_ERROR(CopyRange(*this, start, end, *staged, 0));
   staged_ = std::move(staged);
-  kept_part_count_ = sizes.size();
+  committed_object_.reset();
+  kept_part_count_ = kept_sizes.size();
   kept_bytes_ = start;
   size_ = end;
   return {};

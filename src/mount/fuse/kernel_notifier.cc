@@ -43,6 +43,17 @@ void KernelNotifier::InvalidateName(NodeId parent, std::string name) {
   SubmitBatch();
 }
 
+void KernelNotifier::InvalidatePages(NodeId id, uint64_t offset, Task done) {
+  if (is_stopping_) return loop_.Defer(std::move(done));
+  ++pending_batch_count_;
+  page_threads_.Submit([this, id, offset, done = std::move(done)]() mutable {
+    // It fails if the kernel has already forgotten the inode.
+    fuse_lowlevel_notify_inval_inode(&session_, id, static_cast<off_t>(offset), 0);
+    loop_.Post(std::move(done));
+    if (--pending_batch_count_ == 0 && is_stopping_) on_idle_();
+  });
+}
+
 void KernelNotifier::EvictNode(const Node& node, unsigned protocol_minor_version) {
   if (protocol_minor_version >= kPruneMinorVersion) {
     batch_.pruned_ids.push_back(node.id);

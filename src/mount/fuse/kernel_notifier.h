@@ -7,7 +7,7 @@
 
 #include "mount/fuse/worker_pool.h"
 #include "mount/node.h"
-#include "runtime/event_loop.h"
+#include "runtime/linux/loop/linux_event_loop.h"
 
 struct fuse_session;
 
@@ -18,10 +18,11 @@ namespace ridgeway::mount {
 class KernelNotifier {
  public:
   // `on_idle` runs on the notifier's thread whenever IsIdle has become true after Stop.
-  KernelNotifier(EventLoop& loop, fuse_session& session, std::function<void()> on_idle)
-      : session_(session), on_idle_(std::move(on_idle)), timer_(loop) {}
+  KernelNotifier(LinuxEventLoop& loop, fuse_session& session, std::function<void()> on_idle)
+      : loop_(loop), session_(session), on_idle_(std::move(on_idle)), timer_(loop) {}
 
   void InvalidateName(NodeId parent, std::string name);
+  void InvalidatePages(NodeId id, uint64_t offset, Task done);
   void EvictNode(const Node& node, unsigned protocol_minor_version);
 
   // Drops the unsent notifications. The loop must serve requests until IsIdle.
@@ -37,6 +38,7 @@ class KernelNotifier {
   void SubmitBatch();
   void SendBatch(Batch batch);
 
+  LinuxEventLoop& loop_;
   fuse_session& session_;
   const std::function<void()> on_idle_;
   Batch batch_;
@@ -44,6 +46,7 @@ class KernelNotifier {
   std::atomic<bool> is_stopping_ = false;
   std::atomic<size_t> pending_batch_count_ = 0;
   WorkerPool thread_{1};
+  WorkerPool page_threads_{16};  // Each may wait for a read or write of its file.
 };
 
 }  // namespace ridgeway::mount

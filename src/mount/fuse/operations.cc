@@ -1,7 +1,6 @@
 #include "mount/fuse/operations.h"
 
 #include <linux/fuse.h>
-#include <spdlog/spdlog.h>
 #include <sys/uio.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -9,7 +8,8 @@
 #include <algorithm>
 #include <cstdio>
 
-#include "mount/fuse/caller_state.h"
+#include "mount/fuse/file_operations.h"
+#include "mount/fuse/requests.h"
 
 namespace ridgeway::mount {
 namespace {
@@ -17,51 +17,6 @@ namespace {
 constexpr std::string_view kUserPrefix = "user.";
 constexpr unsigned kMaxBackgroundRequestCount = 256;
 constexpr off_t kDotEntryCount = 2;
-// That of Linux 5.17. Other kernels, such as gVisor, have lower ones. See CreateFile.
-constexpr unsigned kEarlyReplyMinorVersion = 36;
-
-RequestContext& GetContext(fuse_req_t request) {
-  return *static_cast<RequestContext*>(fuse_req_userdata(request));
-}
-
-FileSystem& GetFileSystem(fuse_req_t request) { return GetContext(request).file_system; }
-
-void ReplyWithStatus(fuse_req_t request, const Status& status) {
-  const int error_number = ToErrorNumber(status);
-  if ((error_number == EIO || error_number == ETIMEDOUT) && !status.message().empty()) {
-    spdlog::warn("{}", status.ToString());
-  }
-  fuse_reply_err(request, error_number);
-}
-
-template <typename T, typename Callback>
-void Run(RequestContext& context, Async<T> operation, Callback done) {
-  ++context.pending_count;
-  Spawn(std::move(operation), [&context, done](const T& result) {
-    done(result);
-    --context.pending_count;
-  });
-}
-
-void RunAndReply(fuse_req_t request, Async<Status> operation) {
-  Run(GetContext(request), std::move(operation),
-      [request](const Status& status) { ReplyWithStatus(request, status); });
-}
-
-// Calls `reply` with the request and the value, unless the operation fails.
-template <typename T, typename Reply>
-void RunAndReply(fuse_req_t request, Async<Result<T>> operation, Reply reply) {
-  Run(GetContext(request), std::move(operation), [request, reply](const Result<T>& result) {
-    result.ok() ? reply(request, *result) : ReplyWithStatus(request, result.status());
-  });
-}
-
-fuse_entry_param ToEntryParameters(const NodeInfo& info) {
-  return {.ino = info.id,
-          .attr = info.attributes,
-          .attr_timeout = ToSeconds(info.attribute_ttl),
-          .entry_timeout = ToSeconds(info.name_ttl)};
-}
 
 void ReplyWithEntry(fuse_req_t request, const NodeInfo& info) {
   FileSystem& file_system = GetFileSystem(request);
@@ -89,6 +44,8 @@ void Initialize(void* user_data, fuse_conn_info* connection) {
   context.protocol_minor_version = connection->proto_minor;
   // The kernel clears set-user-ID bits. Another version of a file is another inode.
   connection->want &= ~(FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_AUTO_INVAL_DATA);
+  // With it, the kernel takes no inode lock for O_TRUNC, and leaves the set-ID bits as they are.
+  connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
   connection->want |= connection->capable & (FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_CACHE_SYMLINKS);
   // The kernel's heuristic would omit the attributes for find, du and rsync, which list first.
   connection->want &= ~FUSE_CAP_READDIRPLUS_AUTO;
@@ -115,7 +72,8 @@ ssize_t ReadFromDevice(int descriptor, void* buffer, size_t capacity, void*) {
 // Metadata.
 
 void Lookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  RunAndReply(request, GetFileSystem(request).Lookup(parent, name), ReplyWithEntry);
+  RunAndReply(request, GetFileSystem(request).Lookup(parent, name, GetThread(request)),
+              ReplyWithEntry);
 }
 
 void Forget(fuse_req_t request, fuse_ino_t id, uint64_t reference_count) {
@@ -135,7 +93,9 @@ int64_t ToNanoseconds(const timespec& time) {
 
 void ChangeMetadata(fuse_req_t request, fuse_ino_t id, struct stat* values, int mask,
                     fuse_file_info* file) {
-  MetadataChange change{.has_handle = file != nullptr};
+  MetadataChange change{.uses_current_time = (mask & FUSE_SET_ATTR_MTIME_NOW) != 0,
+                        .thread = GetThread(request)};
+  if (file != nullptr && (mask & FUSE_SET_ATTR_SIZE)) change.handle = file->fh;
   if (mask & FUSE_SET_ATTR_MODE) change.attributes.mode = values->st_mode & kMaxMode;
   if (mask & FUSE_SET_ATTR_UID) change.attributes.uid = values->st_uid;
   if (mask & FUSE_SET_ATTR_GID) change.attributes.gid = values->st_gid;
@@ -213,11 +173,6 @@ void RemoveAttribute(fuse_req_t request, fuse_ino_t id, const char* name) {
 
 // Names.
 
-NewEntry DescribeNewEntry(fuse_req_t request, mode_t mode, const char* link_target = "") {
-  const fuse_ctx& caller = *fuse_req_ctx(request);
-  return {mode, {caller.uid, caller.gid}, link_target};
-}
-
 Async<Result<NodeInfo>> StartCreation(fuse_req_t request, fuse_ino_t parent, const char* name,
                                       mode_t mode, const char* link_target = "") {
   return GetFileSystem(request).Create(parent, name, DescribeNewEntry(request, mode, link_target));
@@ -252,109 +207,25 @@ void Rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t 
               GetFileSystem(request).Rename(parent, name, new_parent, new_name, flags == 0));
 }
 
-// Files. A handle is the Access of its open.
-
-Access PrepareHandle(fuse_file_info& file) {
-  Access access = (file.flags & O_ACCMODE) == O_RDONLY ? Access::kRead : Access::kWrite;
-  if (file.flags & O_TRUNC) access = Access::kTruncate;
-  file.fh = static_cast<uint64_t>(access);
-  file.keep_cache = 1;
-  file.noflush = access == Access::kRead;
-  return access;
-}
-
-void Open(fuse_req_t request, fuse_ino_t id, fuse_file_info* file) {
-  RequestContext& context = GetContext(request);
-  if (!context.has_store) return (void)fuse_reply_err(request, EOPNOTSUPP);
-  const Access access = PrepareHandle(*file);
-  Run(context, context.file_system.Open(id, access),
-      [&context, request, id, access, handle = *file](const Status& status) {
-        if (!status.ok()) return ReplyWithStatus(request, status);
-        if (fuse_reply_open(request, &handle) == 0) return;
-        Run(context, context.file_system.Release(id, access), [](const Status&) {});
-      });
-}
-
-void DropProvisional(RequestContext& context, NodeId id, Access access) {
-  Run(context, context.file_system.Release(id, access),
-      [&context, id](const Status&) { context.file_system.Forget(id, 1); });
-}
-
-// The kernel holds the directory's lock until the reply. Afterwards, but before `open` returns,
-// Linux checks the new inode's permissions, for which it requests attributes that have expired. So
-// that request waits for the creation instead, and its error is that of `open`.
-void CreateFile(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
-                fuse_file_info* file) {
-  RequestContext& context = GetContext(request);
-  if (!context.has_store) return (void)fuse_reply_err(request, EROFS);
-  const Access access = PrepareHandle(*file);
-  const NodeInfo provisional = context.file_system.OpenProvisional(parent, name, access);
-  const auto reply = [&context, request, access, handle = *file](const NodeInfo& info) {
-    const fuse_entry_param entry = ToEntryParameters(info);
-    if (fuse_reply_create(request, &entry, &handle) != 0) DropProvisional(context, info.id, access);
-  };
-  const bool replies_early = context.protocol_minor_version >= kEarlyReplyMinorVersion;
-  Run(context,
-      context.file_system.CompleteCreation(provisional.id, DescribeNewEntry(request, mode),
-                                           file->flags & O_EXCL),
-      [=, &context, id = provisional.id](const Result<NodeInfo>& info) {
-        if (replies_early) return;
-        if (info.ok()) return reply(*info);
-        ReplyWithStatus(request, info.status());
-        DropProvisional(context, id, access);
-      });
-  if (replies_early) reply(provisional);
-}
-
-void Read(fuse_req_t request, fuse_ino_t id, size_t byte_count, off_t offset, fuse_file_info*) {
-  const auto deliver = [request](std::string_view data) {
-    fuse_reply_buf(request, data.data(), data.size());
-  };
-  Run(GetContext(request), GetFileSystem(request).Read(id, offset, byte_count, deliver),
-      [request](const Status& status) {
-        if (!status.ok()) fuse_reply_err(request, ToErrorNumber(status));
-      });
-}
-
-void Write(fuse_req_t request, fuse_ino_t id, const char* data, size_t size, off_t offset,
-           fuse_file_info* file) {
-  const bool is_append = !file->writepage && (file->flags & O_APPEND);
-  Run(GetContext(request), GetFileSystem(request).Write(id, offset, {data, size}, is_append),
-      [request, size](const Status& status) {
-        status.ok() ? fuse_reply_write(request, size)
-                    : fuse_reply_err(request, ToErrorNumber(status));
-      });
-}
-
-void Sync(fuse_req_t request, fuse_ino_t id, int, fuse_file_info*) {
-  Run(GetContext(request), GetFileSystem(request).Flush(id),
-      [request](const Status& status) { fuse_reply_err(request, ToErrorNumber(status)); });
-}
-
-void Flush(fuse_req_t request, fuse_ino_t id, fuse_file_info* file) {
-  // Kernels before 5.16 ignore `noflush`.
-  if (static_cast<Access>(file->fh) == Access::kRead) return (void)fuse_reply_err(request, 0);
-  const auto is_killed = [thread_id = fuse_req_ctx(request)->pid] { return IsKilled(thread_id); };
-  Run(GetContext(request), GetFileSystem(request).Close(id, is_killed),
-      [request](const Status& status) { fuse_reply_err(request, ToErrorNumber(status)); });
-}
-
-void Release(fuse_req_t request, fuse_ino_t id, fuse_file_info* file) {
-  Run(GetContext(request), GetFileSystem(request).Release(id, static_cast<Access>(file->fh)),
-      [request](const Status&) { fuse_reply_err(request, 0); });
-}
-
 // Directories. The offset of an entry is its index plus kDotEntryCount.
 
-void OpenDirectory(fuse_req_t request, fuse_ino_t id, fuse_file_info* file) {
+void OpenDirectory(fuse_req_t request, fuse_ino_t id, fuse_file_info*) {
   RequestContext& context = GetContext(request);
-  file->fh = ++context.last_listing_handle;
-  context.listings.try_emplace(file->fh, id);
-  if (fuse_reply_open(request, file) != 0) context.listings.erase(file->fh);
+  Run(context, context.file_system.OpenDirectory(id, GetThread(request)),
+      [&context, request, id](const Status& status) {
+        if (!status.ok()) return ReplyWithStatus(request, status);
+        fuse_file_info handle{};
+        handle.fh = ++context.last_listing_handle;
+        context.listings.try_emplace(handle.fh, id);
+        if (fuse_reply_open(request, &handle) == 0) return;
+        context.listings.erase(handle.fh);
+        context.file_system.ReleaseDirectory(id);
+      });
 }
 
-void ReleaseDirectory(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+void ReleaseDirectory(fuse_req_t request, fuse_ino_t id, fuse_file_info* file) {
   GetContext(request).listings.erase(file->fh);
+  GetFileSystem(request).ReleaseDirectory(id);
   fuse_reply_err(request, 0);
 }
 
@@ -439,36 +310,31 @@ void SyncDirectory(fuse_req_t request, fuse_ino_t, int, fuse_file_info*) {
 fuse_custom_io CreateDeviceFunctions() { return {WriteToDevice, ReadFromDevice}; }
 
 fuse_lowlevel_ops CreateOperations() {
-  return {.init = Initialize,
-          .lookup = Lookup,
-          .forget = Forget,
-          .getattr = GetMetadata,
-          .setattr = ChangeMetadata,
-          .readlink = ReadLink,
-          .mknod = CreateNode,
-          .mkdir = CreateDirectory,
-          .unlink = Remove<EntryType::kFile>,
-          .rmdir = Remove<EntryType::kDirectory>,
-          .symlink = CreateSymlink,
-          .rename = Rename,
-          .link = RefuseHardLink,
-          .open = Open,
-          .read = Read,
-          .write = Write,
-          .flush = Flush,
-          .release = Release,
-          .fsync = Sync,
-          .opendir = OpenDirectory,
-          .readdir = ReadDirectory<false>,
-          .releasedir = ReleaseDirectory,
-          .fsyncdir = SyncDirectory,
-          .statfs = GetSpace,
-          .setxattr = SetAttribute,
-          .getxattr = GetAttribute,
-          .listxattr = ListAttributes,
-          .removexattr = RemoveAttribute,
-          .create = CreateFile,
-          .readdirplus = ReadDirectory<true>};
+  fuse_lowlevel_ops operations = {.init = Initialize,
+                                  .lookup = Lookup,
+                                  .forget = Forget,
+                                  .getattr = GetMetadata,
+                                  .setattr = ChangeMetadata,
+                                  .readlink = ReadLink,
+                                  .mknod = CreateNode,
+                                  .mkdir = CreateDirectory,
+                                  .unlink = Remove<EntryType::kFile>,
+                                  .rmdir = Remove<EntryType::kDirectory>,
+                                  .symlink = CreateSymlink,
+                                  .rename = Rename,
+                                  .link = RefuseHardLink,
+                                  .opendir = OpenDirectory,
+                                  .readdir = ReadDirectory<false>,
+                                  .releasedir = ReleaseDirectory,
+                                  .fsyncdir = SyncDirectory,
+                                  .statfs = GetSpace,
+                                  .setxattr = SetAttribute,
+                                  .getxattr = GetAttribute,
+                                  .listxattr = ListAttributes,
+                                  .removexattr = RemoveAttribute,
+                                  .readdirplus = ReadDirectory<true>};
+  AddFileOperations(operations);
+  return operations;
 }
 
 }  // namespace ridgeway::mount

@@ -1,6 +1,7 @@
 #pragma once
 
 #define FUSE_USE_VERSION 312
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 #include <fuse_lowlevel.h>
 
@@ -21,6 +22,8 @@ struct RequestContext {
   size_t pending_count = 0;             // Operations that have not ended.
   absl::node_hash_map<uint64_t, Listing> listings;
   uint64_t last_listing_handle = 0;
+  uint64_t last_lock_wait_id = 0;
+  absl::flat_hash_map<fuse_req_t, uint64_t> lock_wait_ids;
 };
 
 // Translates FUSE requests into calls of a FileSystem. They must arrive on the loop's thread.

@@ -14,6 +14,7 @@
 #include "base/path.h"
 #include "client/context_impl.h"
 #include "mount/data/directory_store.h"
+#include "mount/fuse/caller_state.h"
 #include "mount/fuse/kernel_notifier.h"
 #include "mount/fuse/operations.h"
 #include "mount/fuse/worker_pool.h"
@@ -80,6 +81,14 @@ class Session final : public Host, private LinuxEventLoop::Watcher {
     if (session_ != nullptr) fuse_lowlevel_notify_inval_inode(session_, id, -1, 0);
   }
 
+  void InvalidatePages(NodeId id, uint64_t offset, Task done) override {
+    notifier_ ? notifier_->InvalidatePages(id, offset, std::move(done))
+              : loop_.Defer(std::move(done));
+  }
+
+  pid_t GetProcessId(ThreadId thread) override { return mount::GetProcessId(thread); }
+  bool IsKilled(ThreadId thread) override { return mount::IsKilled(thread); }
+
   void EvictNode(const Node& node) override {
     if (notifier_) notifier_->EvictNode(node, context_.protocol_minor_version);
   }
@@ -134,10 +143,15 @@ Status Session::Serve() {
   loop_.RunUntil([this] { return notifier_->IsIdle(); });
   notifier_.reset();
   loop_.Unwatch(fuse_session_fd(session_));
+  file_system_.CancelLockWaits();
   loop_.RunUntil([this] { return context_.pending_count == 0; });
+  std::optional<Status> publication_status;
+  Spawn(file_system_.PublishOpenFiles(),
+        [&](const Status& status) { publication_status = status; });
+  loop_.RunUntil([&] { return publication_status.has_value(); });
   reply_writer_.reset();
   fuse_session_unmount(session_);
-  return status_;
+  return status_.ok() ? AddContext("cannot store an open file", *publication_status) : status_;
 }
 
 void Session::OnReady(uint32_t) {

@@ -1,5 +1,3 @@
-// The mount's logic on a simulated cluster. The tests take the role of the kernel.
-
 #include "mount/file_system.h"
 
 #include <fmt/format.h>
@@ -7,115 +5,10 @@
 
 #include <map>
 
-#include "base/check.h"
-#include "client/client_factory.h"
-#include "simulation/mount/memory_store.h"
-#include "simulation/scenarios/scenario.h"
+#include "simulation/mount/simulated_mount.h"
 
 namespace ridgeway::mount {
 namespace {
-
-using simulation::Scenario;
-
-template <typename T>
-using Pending = std::shared_ptr<std::optional<T>>;
-
-class SimulatedMount final : public Host {
- public:
-  SimulatedMount(Scenario& scenario, MemoryStore& store, Options options = {},
-                 Duration timeout = 10s)
-      : scenario_(scenario),
-        process_(scenario.simulator().AddMachine().Start()),
-        client_(process_.Adopt(
-            CreateAsyncClient(process_.GetLoop(), process_.CreateClientTransport(),
-                              {scenario.cluster().GetAddresses()}, {.timeout = timeout}))),
-        file_system_(process_.GetLoop(), client_, *this, &store, std::move(options)) {
-    RIDGEWAY_CHECK(Run(file_system_.LoadRoot()).ok());
-  }
-  ~SimulatedMount() override { scenario_.simulator().RunFor(11s); }  // Ends background refreshes.
-
-  FileSystem* operator->() { return &file_system_; }
-  uint64_t GetRequestCount() const { return client_.GetStatistics().request_count; }
-
-  void RunOnWorker(Task work, Task done) override {
-    EventLoop& loop = process_.GetLoop();
-    loop.StartTimer(loop.GenerateDuration(1ms),
-                    [work = std::move(work), done = std::move(done)]() mutable {
-                      std::exchange(work, nullptr)();
-                      if (done) done();
-                    });
-  }
-  void InvalidateName(NodeId, std::string) override {}
-  void InvalidateAttributes(NodeId) override {}
-  void EvictNode(const Node& node) override { evicted.push_back(node.name); }
-
-  // Starts `operation` after a random delay of up to `max_delay`.
-  template <typename T>
-  Pending<T> Start(Async<T> operation, Duration max_delay = {}) {
-    auto result = std::make_shared<std::optional<T>>();
-    EventLoop& loop = process_.GetLoop();
-    loop.StartTimer(
-        loop.GenerateDuration(max_delay), [operation = std::move(operation), result]() mutable {
-          Spawn(std::move(operation), [result](T value) { *result = std::move(value); });
-        });
-    return result;
-  }
-
-  template <typename T>
-  T Wait(const Pending<T>& result) {
-    RIDGEWAY_CHECK(scenario_.simulator().RunUntil([&] { return result->has_value(); }, 1h));
-    return **result;
-  }
-
-  template <typename T>
-  T Run(Async<T> operation) {
-    return Wait(Start(std::move(operation)));
-  }
-
-  NodeId Find(NodeId parent, const std::string& name) {
-    return Run(file_system_.Lookup(parent, name))->id;
-  }
-
-  NodeId CreateOpenFile(NodeId parent, const std::string& name) {
-    const NodeId id = file_system_.OpenProvisional(parent, name, Access::kWrite).id;
-    EXPECT_TRUE(Run(file_system_.CompleteCreation(id, {S_IFREG | 0644}, true)).ok());
-    return id;
-  }
-
-  std::string ReadFile(NodeId parent, const std::string& name) {
-    const NodeId id = Find(parent, name);
-    std::string bytes;
-    EXPECT_TRUE(Run(file_system_.Open(id, Access::kRead)).ok());
-    EXPECT_TRUE(Run(file_system_.Read(id, 0, 1 << 20, [&](auto data) { bytes = data; })).ok());
-    EXPECT_TRUE(Run(file_system_.Release(id, Access::kRead)).ok());
-    return bytes;
-  }
-
-  // The calls of `echo >> name`.
-  Async<Status> Append(std::string name, std::string data) {
-    const Result<NodeInfo> info = co_await file_system_.Lookup(kRootNodeId, name);
-    RIDGEWAY_CO_RETURN_IF_ERROR(info.status());
-    RIDGEWAY_CO_RETURN_IF_ERROR(co_await file_system_.Open(info->id, Access::kWrite));
-    Status status = co_await file_system_.Write(info->id, info->attributes.st_size, data, true);
-    if (status.ok()) status = co_await file_system_.Flush(info->id);
-    std::ignore = co_await file_system_.Release(info->id, Access::kWrite);
-    co_return status;
-  }
-
-  std::vector<std::string> evicted;
-
- private:
-  Scenario& scenario_;
-  simulation::Process& process_;
-  AsyncClient& client_;
-  FileSystem file_system_;
-};
-
-void DropRequests(Scenario& scenario, ShardId shard) {
-  scenario.simulator().GetNetwork().SetFilter([shard](const simulation::Message& message) {
-    return message.kind != simulation::MessageKind::kClientRequest || message.group != shard;
-  });
-}
 
 TEST(FileSystemTest, StatOfAFileTakesOneRequestAtAnyDepth) {
   Scenario scenario;
@@ -128,7 +21,7 @@ TEST(FileSystemTest, StatOfAFileTakesOneRequestAtAnyDepth) {
   const NodeId file = mount.Find(directory, "file");
   EXPECT_TRUE(mount.Run(mount->GetMetadata(directory)).ok());
   EXPECT_TRUE(mount.Run(mount->GetMetadata(file)).ok());
-  EXPECT_TRUE(mount.Run(mount->Open(file, Access::kRead)).ok());
+  EXPECT_TRUE(mount.Run(mount->Open(file, kReadOnly)).ok());
   EXPECT_EQ(mount.GetRequestCount(), former_count + 1);
 }
 
@@ -173,9 +66,10 @@ TEST(FileSystemTest, LookupThatOverlapsAPublicationFindsTheWritersNode) {
   Scenario scenario;
   MemoryStore store;
   SimulatedMount mount(scenario, store);
-  const NodeId file = mount.CreateOpenFile(kRootNodeId, "file");
+  const HandleId file = mount.CreateOpenFile(kRootNodeId, "file");
+  const NodeId node = mount.Find(kRootNodeId, "file");
   for (uint64_t offset = 0; offset < 200; ++offset) {
-    ASSERT_TRUE(mount.Run(mount->Write(file, offset, "x", false)).ok());
+    ASSERT_TRUE(mount.Run(mount->Write(file, {offset, "x"})).ok());
     std::vector<Pending<Result<NodeInfo>>> lookups;
     lookups.reserve(20);
     for (int index = 0; index < 20; ++index) {
@@ -183,7 +77,7 @@ TEST(FileSystemTest, LookupThatOverlapsAPublicationFindsTheWritersNode) {
     }
     ASSERT_TRUE(mount.Run(mount->Flush(file)).ok());
     for (const auto& lookup : lookups) {
-      ASSERT_EQ(mount.Wait(lookup)->id, file);
+      ASSERT_EQ(mount.Wait(lookup)->id, node);
       ASSERT_EQ(mount.Wait(lookup)->attributes.st_size, offset + 1);
     }
   }
@@ -196,9 +90,9 @@ TEST(FileSystemTest, CallsBelowADirectoryFollowItsConcurrentRename) {
   MemoryStore store;
   SimulatedMount mount(scenario, store);
   const NodeId below = mount.Find(mount.Find(kRootNodeId, "0"), "below");
-  const NodeId file = mount.CreateOpenFile(below, "0");
-  for (int index = 0; index < 100; ++index) {
-    ASSERT_TRUE(mount.Run(mount->Write(file, index, "x", false)).ok());
+  const HandleId file = mount.CreateOpenFile(below, "0");
+  for (uint64_t index = 0; index < 100; ++index) {
+    ASSERT_TRUE(mount.Run(mount->Write(file, {index, "x"})).ok());
     const std::string name = std::to_string(index);
     const std::string next_name = std::to_string(index + 1);
     const auto outer =
@@ -217,14 +111,15 @@ TEST(FileSystemTest, WriterSurvivesAnotherHostsChmodButNotItsWrite) {
   MemoryStore store;
   SimulatedMount mount(scenario, store);
   SimulatedMount other(scenario, store);
-  const NodeId file = mount.CreateOpenFile(kRootNodeId, "file");
-  ASSERT_TRUE(mount.Run(mount->Write(file, 0, "one", false)).ok());
+  const HandleId file = mount.CreateOpenFile(kRootNodeId, "file");
+  const NodeId node = mount.Find(kRootNodeId, "file");
+  ASSERT_TRUE(mount.Run(mount->Write(file, {0, "one"})).ok());
   ASSERT_TRUE(
       other.Run(other->ChangeMetadata(other.Find(kRootNodeId, "file"), {{.mode = 0600}})).ok());
   ASSERT_TRUE(mount.Run(mount->Flush(file)).ok());
-  EXPECT_EQ(mount->GetAttributes(file).mode, 0600);
+  EXPECT_EQ(mount->GetAttributes(node).mode, 0600);
 
-  ASSERT_TRUE(mount.Run(mount->Write(file, 0, "O", false)).ok());
+  ASSERT_TRUE(mount.Run(mount->Write(file, {0, "O"})).ok());
   ASSERT_TRUE(other.Run(other.Append("file", "two")).ok());
   EXPECT_EQ(ToErrorNumber(mount.Run(mount->Flush(file))), ESTALE);
   EXPECT_EQ(ToErrorNumber(mount.Run(mount->Flush(file))), ESTALE);
@@ -238,9 +133,10 @@ TEST(FileSystemTest, CallsOnAProvisionalFileWaitForItsCreation) {
   MemoryStore store;
   SimulatedMount mount(scenario, store);
   for (const std::string name : {"free", "taken"}) {
-    const NodeId id = mount->OpenProvisional(kRootNodeId, name, Access::kWrite).id;
+    const auto [info, handle] = mount->OpenProvisional(kRootNodeId, name, kReadWrite);
+    const NodeId id = info.id;
     DropRequests(scenario, 1);
-    const auto creation = mount.Start(mount->CompleteCreation(id, {S_IFREG | 0600}, true));
+    const auto creation = mount.Start(mount->CompleteCreation(handle, {{S_IFREG | 0600}, true}));
     scenario.simulator().RunFor(1ms);
     const auto metadata = mount.Start(mount->GetMetadata(id));
     const auto lookup = mount.Start(mount->Lookup(kRootNodeId, name));
@@ -251,7 +147,7 @@ TEST(FileSystemTest, CallsOnAProvisionalFileWaitForItsCreation) {
     EXPECT_EQ(ToErrorNumber(mount.Wait(creation).status()), expected_error);
     EXPECT_EQ(ToErrorNumber(mount.Wait(metadata).status()), expected_error);
     EXPECT_EQ(mount.Wait(lookup)->id == id, name == "free");
-    EXPECT_EQ(ToErrorNumber(mount.Run(mount->Write(id, 0, "x", false))), expected_error);
+    EXPECT_EQ(ToErrorNumber(mount.Run(mount->Write(handle, {0, "x"}))), expected_error);
   }
 }
 
@@ -263,8 +159,8 @@ TEST(FileSystemTest, OnlyAnUnknownOutcomeLeavesAStagingEntry) {
   ASSERT_TRUE(mount.Run(mount.Append("log", "published")).ok());
   EXPECT_THAT(store.staging_entries, testing::IsEmpty());
 
-  const NodeId file = mount.CreateOpenFile(kRootNodeId, "file");
-  ASSERT_TRUE(mount.Run(mount->Write(file, 0, "unknown", false)).ok());
+  const HandleId file = mount.CreateOpenFile(kRootNodeId, "file");
+  ASSERT_TRUE(mount.Run(mount->Write(file, {0, "unknown"})).ok());
   DropRequests(scenario, 1);
   EXPECT_EQ(ToErrorNumber(mount.Run(mount->Flush(file))), ETIMEDOUT);
   scenario.UnblockCalls();
@@ -276,8 +172,8 @@ TEST(FileSystemTest, PublicationFailsIfItsStagingEntryIsRemovedMeanwhile) {
   Scenario scenario;
   MemoryStore store;
   SimulatedMount mount(scenario, store);
-  const NodeId file = mount.CreateOpenFile(kRootNodeId, "file");
-  ASSERT_TRUE(mount.Run(mount->Write(file, 0, "data", false)).ok());
+  const HandleId file = mount.CreateOpenFile(kRootNodeId, "file");
+  ASSERT_TRUE(mount.Run(mount->Write(file, {0, "data"})).ok());
   DropRequests(scenario, 1);
   const auto flush = mount.Start(mount->Flush(file));
   ASSERT_TRUE(scenario.simulator().RunUntil([&] { return !store.staging_entries.empty(); }, 1s));
@@ -313,6 +209,91 @@ TEST(FileSystemTest, EvictsADirectoryAfterItsChildren) {
   EXPECT_THAT(mount.evicted, testing::ElementsAre("b"));
   mount->Forget(child, 1);
   EXPECT_THAT(mount.evicted, testing::ElementsAre("b", "a"));
+}
+
+TEST(FileSystemTest, AllConcurrentCallersWaitForTheRefreshOfADirectory) {
+  Scenario scenario;
+  scenario.Mkdir("/a");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store);
+  SimulatedMount other(scenario, store);
+  const NodeId directory = mount.Find(kRootNodeId, "a");
+  ASSERT_TRUE(
+      other.Run(other->ChangeMetadata(other.Find(kRootNodeId, "a"), {{.mode = 0700}})).ok());
+  scenario.simulator().RunFor(3s);
+  EXPECT_LE(mount.Run(mount->GetMetadata(directory))->attribute_ttl, 2s);
+  scenario.simulator().RunFor(3s);
+  const std::vector calls = {mount.Start(mount->Lookup(kRootNodeId, "a")),
+                             mount.Start(mount->Lookup(kRootNodeId, "a")),
+                             mount.Start(mount->GetMetadata(directory))};
+  for (const auto& call : calls) EXPECT_EQ(mount.Wait(call)->attributes.st_mode, S_IFDIR | 0700);
+}
+
+TEST(FileSystemTest, ConflictsOfAnAppendRepeatNoCopy) {
+  Scenario scenario;
+  scenario.Create("/log");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store);
+  SimulatedMount other(scenario, store);
+  const std::string output(4 << 20, 'x');
+  const HandleId file = mount.OpenFile("log", kAppendOnly);
+  ASSERT_TRUE(mount.Run(mount->Write(file, {0, output, true})).ok());
+  ASSERT_TRUE(other.Run(other.Append("log", "-")).ok());
+  const auto close = mount.Start(mount->Close(file));
+  size_t line_count = 1;
+  for (; !close->has_value(); ++line_count) ASSERT_TRUE(other.Run(other.Append("log", "-")).ok());
+  ASSERT_TRUE(mount.Wait(close).ok());
+  EXPECT_LT(store.written_bytes, output.size() + 1000);
+  const std::string log = other.ReadFile(kRootNodeId, "log");
+  EXPECT_TRUE(log.size() == output.size() + line_count && log.find(output) != std::string::npos);
+}
+
+TEST(FileSystemTest, AppendsThatAlwaysConflictAreStillMerged) {
+  Scenario scenario;
+  scenario.Create("/log");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store);
+  SimulatedMount other(scenario, store);
+  const HandleId file = mount.OpenFile("log", kAppendOnly);
+  ASSERT_TRUE(other.Run(other.Append("log", "-")).ok());
+  for (uint64_t offset = 0; offset < kMaxLocationCount + 100; ++offset) {
+    ASSERT_TRUE(mount.Run(mount->Write(file, {offset, "x", true})).ok());
+    ASSERT_TRUE(mount.Run(mount->Flush(file)).ok());
+  }
+  store.opened_count = 0;
+  EXPECT_EQ(other.ReadFile(kRootNodeId, "log"), "-" + std::string(kMaxLocationCount + 100, 'x'));
+  EXPECT_LT(store.opened_count, 50);
+  EXPECT_THAT(store.staging_entries, testing::IsEmpty());
+}
+
+// The closing process has its own handle, or has inherited that of the writer.
+TEST(FileSystemTest, CloseLeavesOutTheFirstPartOfAnotherProcessesAppend) {
+  for (const int variant : {0, 1, 2, 3, 4, 5}) {
+    Scenario scenario;
+    scenario.Create("/log");
+    MemoryStore store;
+    SimulatedMount mount(scenario, store);
+    SimulatedMount other(scenario, store);
+    const HandleId first = mount.OpenFile("log", kAppendOnly, 1);
+    const HandleId second = variant % 2 == 0 ? mount.OpenFile("log", kAppendOnly, 2) : first;
+    const std::string head = variant < 2 ? "" : "0";
+    ASSERT_TRUE(head.empty() || other.Run(other.Append("log", head)).ok());
+    const auto append = [&](HandleId handle, WriteRequest request) {
+      request.is_append = true;
+      EXPECT_TRUE(mount.Run(mount->Write(handle, request)).ok());
+    };
+    append(first, {.offset = 0, .data = "a", .thread = 1});
+    ASSERT_TRUE(variant < 4 || mount.Run(mount->Flush(first)).ok());  // The node diverges.
+    append(first, {.offset = 1, .data = "b", .thread = 1});
+    append(second, {.offset = 2, .data = "(", .may_continue = true, .thread = 2});
+    ASSERT_TRUE(mount.Run(mount->Close(first, 1)).ok());
+    EXPECT_EQ(other.ReadFile(kRootNodeId, "log"), head + "ab");
+    ASSERT_TRUE(other.Run(other.Append("log", "-")).ok());
+    append(second, {.offset = 3, .data = ")", .may_continue = true, .thread = 2});
+    ASSERT_TRUE(mount.Run(mount->Close(second, 2)).ok());
+    EXPECT_EQ(other.ReadFile(kRootNodeId, "log"), head + "ab-()");
+    EXPECT_EQ(mount.ReadHandle(first), "ab()");
+  }
 }
 
 // Short timeouts give many unknown outcomes, after which the mount must keep its object.

@@ -15,6 +15,7 @@ class MemoryStore final : public ObjectStore {
  public:
   Result<std::shared_ptr<Object>> OpenObject(const Location& location) override {
     if (!objects.contains(location.object)) return Status(ErrorCode::kIoError, "missing object");
+    ++opened_count;
     return {std::make_shared<MemoryObject>(*this, objects.at(location.object))};
   }
   Result<std::shared_ptr<StagedObject>> CreateObject() override {
@@ -34,6 +35,7 @@ class MemoryStore final : public ObjectStore {
   std::map<uint64_t, std::string> objects;
   std::set<uint64_t> staging_entries;
   uint64_t written_bytes = 0;
+  uint64_t opened_count = 0;
   bool is_full = false;  // A write then stores half of its bytes, and fails.
 
  private:

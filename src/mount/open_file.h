@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <sys/types.h>
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "mount/data/draft.h"
+
+namespace ridgeway::mount {
+
+struct Node;
+
+using HandleId = uint64_t;  // Never reused.
+
+// Of the thread that makes a call. It is 0 for all threads outside the mount's PID namespace.
+using ThreadId = pid_t;
+
+struct OpenMode {
+  bool can_read = true;
+  bool can_write = false;
+  bool is_append = false;
+};
+
+// One successful `open`. Duplicated and inherited descriptors share it.
+struct Handle {
+  std::shared_ptr<Node> node;
+  OpenMode mode;
+  std::optional<ThreadId> opening_thread;  // Until its first change or close.
+  bool has_changes = false;                // In the current draft.
+  Status error;                            // Its changes were lost. All later calls return it.
+};
+
+// A draft that O_TRUNC began on a file that was not empty. It must not be published in part.
+struct Overwrite {
+  absl::flat_hash_set<ThreadId> threads;                  // Those that have changed it.
+  absl::flat_hash_map<pid_t, bool> is_killed_by_process;  // Of their processes.
+
+  bool IsAbandoned() const {
+    return std::ranges::all_of(is_killed_by_process, [](const auto& item) { return item.second; });
+  }
+};
+
+// The last bytes of a draft, if they may be the first requests of a `write` that the kernel split.
+struct PartialAppend {
+  const Handle* handle = nullptr;
+  ThreadId thread = 0;
+  uint64_t offset = 0;
+  bool follows_changes = false;  // The draft has other unpublished changes.
+  TimePoint written_at;
+};
+
+enum class ChangeKind : uint8_t {
+  kAppends,     // Only writes with O_APPEND. They can follow another client's change.
+  kTruncation,  // One `truncate` by path. It can be repeated after another client's change.
+  kOther,
+};
+
+// What all handles of one node share.
+struct OpenFile {
+  explicit OpenFile(Draft initial_draft)
+      : draft(std::move(initial_draft)), published_size(draft.size()) {}
+
+  Draft draft;  // The bytes that the kernel's size and pages stand for.
+  uint32_t handle_count = 0;
+  uint32_t reader_count = 0;
+  std::vector<Handle*> writers;
+
+  uint64_t published_size;  // Of the draft, without its unpublished changes.
+  bool is_dirty = false;
+  ChangeKind change_kind = ChangeKind::kAppends;
+  int64_t mtime_ns = 0;             // Of the unpublished changes.
+  bool has_explicit_mtime = false;  // Otherwise their publication has its own time.
+  std::optional<Overwrite> overwrite;
+  std::optional<PartialAppend> partial_append;
+
+  // Its changes were published after another client's. The draft is then a private view without
+  // that client's bytes, is never committed itself, and takes only appends.
+  bool has_diverged = false;
+
+  // A rename returns it, so that the file does not replace another without its lost changes.
+  Status rename_error;
+
+  // Those of a file that is unlinked, or whose entry is that of a former version.
+  std::optional<Attributes> own_attributes;
+};
+
+}  // namespace ridgeway::mount

@@ -1,0 +1,183 @@
+// The calls that read and change a draft.
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/path.h"
+#include "mount/file_system.h"
+#include "mount/node_lock.h"
+
+namespace ridgeway::mount {
+namespace {
+
+// The kernel keeps the last page of some writes locked until the reply, which blocks the
+// invalidation. That page has no valid bytes.
+constexpr Duration kMaxInvalidationWait = 50ms;
+
+}  // namespace
+
+Async<Status> FileSystem::Read(HandleId handle_id, uint64_t offset, size_t byte_count,
+                               std::function<void(std::string_view)> deliver) {
+  const Handle& handle = handles_.at(handle_id);  // Once `deliver` has run, Release may destroy it.
+  RIDGEWAY_CO_RETURN_IF_ERROR(handle.error);
+  const NodePointer node = handle.node;
+  Status status = co_await ReadDraft(*node->file, offset, byte_count, deliver);
+  if (status.ok()) co_return status;
+
+  // The read may have overlapped a truncation, or its objects may have been replaced.
+  NodeLock lock(loop_, node);
+  co_await lock;
+  const Status reload_status = co_await ReloadDraft(node, /*is_append=*/false);
+  status = co_await ReadDraft(*node->file, offset, byte_count, deliver);
+  if (status.ok()) co_return status;
+  spdlog::warn("cannot read {}: {}", QuoteText(calls_.GetPath(Target(node))), status.message());
+  co_return reload_status.ok() ? status : reload_status;
+}
+
+Async<Status> FileSystem::Write(HandleId handle_id, WriteRequest request) {
+  Handle& handle = handles_.at(handle_id);
+  const Result<uint64_t> offset = co_await WriteDraft(handle, request);
+  if (offset.ok() && *offset == request.offset) co_return Status();
+  // The kernel has already copied the bytes to its pages, at the offset of the request.
+  const std::shared_ptr<Event> is_invalidated = InvalidatePages(
+      *handle.node, offset.ok() ? std::min(*offset, request.offset) : request.offset);
+  co_await is_invalidated->Wait(kMaxInvalidationWait);
+  co_return offset.status();
+}
+
+// Returns the offset of the bytes.
+Async<Result<uint64_t>> FileSystem::WriteDraft(Handle& handle, const WriteRequest& request) {
+  const NodePointer node = handle.node;
+  NodeLock lock(loop_, node);
+  co_await lock;
+  OpenFile& file = *node->file;
+  const uint64_t former_size = file.draft.size();
+  const bool was_dirty = file.is_dirty;
+  // An append has the kernel's size as its offset. RWF_NOAPPEND gives another, with the same flags.
+  const bool is_append =
+      request.is_append && (request.offset == former_size || node->has_stale_size);
+  const uint64_t offset = is_append ? former_size : request.offset;
+  const DraftChange write = [&](Draft& draft) {
+    if (file.has_diverged) RIDGEWAY_RETURN_IF_ERROR(draft.StageEmptyTail());
+    return draft.Write(offset, request.data);
+  };
+  std::optional<PartialAppend> partial = file.partial_append;
+  const ChangeKind kind = is_append ? ChangeKind::kAppends : ChangeKind::kOther;
+  const auto thread = request.is_mapped ? std::nullopt : std::optional(request.thread);
+  const bool joins_draft = !handle.has_changes;
+  RIDGEWAY_CO_RETURN_IF_ERROR(co_await ChangeDraft(handle, kind, thread, write));
+
+  if (request.is_mapped) {
+    for (Handle* const writer : file.writers) {
+      writer->has_changes |= writer->mode.can_read && writer->error.ok();
+    }
+    file.partial_append = partial;  // Only these writes do not wait for the kernel's inode lock.
+    if (partial) file.partial_append->follows_changes = true;
+  } else if (is_append) {
+    if (joins_draft) file.overwrite.reset();  // To discard it would now lose a logger's lines.
+    node->has_stale_size = request.offset != former_size;
+    if (!partial || partial->handle != &handle || partial->thread != request.thread) {
+      partial = PartialAppend{&handle, request.thread, former_size, was_dirty};
+    }
+    partial->written_at = loop_.Now();
+    if (request.may_continue) file.partial_append = partial;
+  }
+  // The kernel waits for a write that extends the file, and then sends its own request to sync.
+  if (request.is_synchronous && file.draft.size() == former_size) {
+    RIDGEWAY_CO_RETURN_IF_ERROR(co_await Publish(node));
+  }
+  co_return offset;
+}
+
+Async<Status> FileSystem::ReadDraft(const OpenFile& file, uint64_t offset, size_t byte_count,
+                                    const std::function<void(std::string_view)>& deliver) {
+  Draft snapshot = file.draft;
+  co_return co_await RunOnWorker([&] {
+    Draft draft = std::move(snapshot);
+    const uint64_t start = std::min(offset, draft.size());
+    const size_t size = std::min<uint64_t>(byte_count, draft.size() - start);
+    const auto buffer = std::make_unique_for_overwrite<char[]>(size);
+    Status status = draft.Read(start, {buffer.get(), size});
+    if (status.ok()) deliver({buffer.get(), size});
+    return status;
+  });
+}
+
+// After an error of the store, follows a repair of the locations, or for an append any change of
+// the contents. Fails if the file has changed in another way.
+Async<Status> FileSystem::ReloadDraft(NodePointer node, bool is_append) {
+  OpenFile& file = *node->file;
+  if (node->is_unlinked) co_return Status();
+  if (file.has_diverged) co_return is_append ? Status() : MakeStaleError();
+  Result<Entry> entry = co_await calls_.Lookup(Target(node));
+  if (entry.code() == ErrorCode::kUnavailable) co_return Status();
+  if (!entry.ok() || entry->id != node->entry.id) co_return MakeStaleError();
+  if (AdoptEntry(*node, *entry)) co_return Status();
+  nodes_.MarkStale(*node);
+  if (!is_append) co_return MakeStaleError();
+  if (file.is_dirty) co_return Status();
+  file.has_diverged = true;
+  nodes_.SetEntry(*node, std::move(*entry));
+  co_return Status();
+}
+
+// `thread` is absent for the pages of a mapping.
+Async<Status> FileSystem::ChangeDraft(Handle& handle, ChangeKind kind,
+                                      std::optional<ThreadId> thread, const DraftChange& change) {
+  const NodePointer node = handle.node;
+  OpenFile& file = *node->file;
+  const bool is_append = kind == ChangeKind::kAppends;
+  handle.opening_thread.reset();
+  RIDGEWAY_CO_RETURN_IF_ERROR(handle.error);
+  if (file.has_diverged && !is_append) co_return MakeStaleError();
+  if (file.overwrite && thread && file.overwrite->threads.insert(*thread).second) {
+    const pid_t process_id = co_await RunOnWorker([&] { return host_.GetProcessId(*thread); });
+    file.overwrite->is_killed_by_process[process_id] = false;
+  }
+  Status status;
+  for (bool is_reloaded = false;; is_reloaded = true) {
+    Draft draft = file.draft;
+    status = co_await RunOnWorker([&] { return change(draft); });
+    ReplaceDraft(file, std::move(draft));
+    if (is_reloaded || status.code() != ErrorCode::kIoError || file.overwrite) break;
+    status = co_await ReloadDraft(node, is_append);
+    if (!status.ok()) break;
+  }
+  if (!status.ok()) {
+    spdlog::warn("cannot write {}: {}", QuoteText(calls_.GetPath(Target(node))), status.message());
+    const bool ends_overwrite = file.overwrite && !node->is_unlinked;
+    if (ends_overwrite || status.code() == ErrorCode::kCorruption) {
+      handle.has_changes |= ends_overwrite;
+      DiscardDraft(*node, status);
+    }
+    co_return status;
+  }
+  file.change_kind = !file.is_dirty || file.change_kind == kind ? kind : ChangeKind::kOther;
+  file.is_dirty = handle.has_changes = true;
+  file.partial_append.reset();
+  file.mtime_ns = loop_.GetWallTimeNs();
+  file.has_explicit_mtime = false;
+  co_return Status();
+}
+
+Async<Status> FileSystem::Truncate(Handle& handle, uint64_t size, ChangeKind kind,
+                                   ThreadId thread) {
+  const DraftChange truncate = [&](Draft& draft) { return draft.Truncate(size); };
+  co_return co_await ChangeDraft(handle, kind, thread, truncate);
+}
+
+// The truncation of O_TRUNC.
+Async<Status> FileSystem::BeginOverwrite(Handle& handle, ThreadId thread) {
+  const NodePointer node = handle.node;
+  OpenFile& file = *node->file;
+  if (!file.overwrite && file.draft.size() > 0 && !node->is_unlinked) {
+    // The former contents include the unpublished changes of other handles, which get any error.
+    std::ignore = co_await Publish(node);
+    if (file.has_diverged) co_return MakeStaleError();
+    RIDGEWAY_CO_RETURN_IF_ERROR(handle.error);
+    file.overwrite.emplace();
+  }
+  co_return co_await Truncate(handle, 0, ChangeKind::kOther, thread);
+}
+
+}  // namespace ridgeway::mount

@@ -1,0 +1,165 @@
+// Keeps a file's node, its draft and the kernel's pages on one version.
+
+#include "base/check.h"
+#include "mount/file_identity.h"
+#include "mount/file_system.h"
+#include "mount/node_lock.h"
+
+namespace ridgeway::mount {
+namespace {
+
+// The kernel sends the next request of a split `write` at once.
+constexpr Duration kMaxWriteRequestGap = 2s;
+
+bool HasUnpublishedAppends(const Node& node) {
+  return node.file && node.file->is_dirty && node.file->change_kind == ChangeKind::kAppends;
+}
+
+bool HasSamePermissions(const struct stat& first, const struct stat& second) {
+  return first.st_mode == second.st_mode && first.st_uid == second.st_uid &&
+         first.st_gid == second.st_gid;
+}
+
+}  // namespace
+
+std::shared_ptr<Contents> FileSystem::CreateContents(const Entry& entry) const {
+  RIDGEWAY_CHECK(store_ != nullptr);
+  const std::optional<Layout> layout = entry.GetAttributes().layout;
+  return std::make_shared<Contents>(*store_, entry.size, entry.locations,
+                                    layout ? layout : options_.default_layout);
+}
+
+// To close or delete an object may block, so a worker destroys the former draft.
+void FileSystem::ReplaceDraft(OpenFile& file, Draft draft) {
+  std::swap(file.draft, draft);
+  if (draft.HasSameObjects(file.draft) || !draft.HasOpenObjects()) return;
+  host_.RunOnWorker([former = std::move(draft)] {}, nullptr);
+}
+
+// Makes `entry` that of the node if it has the node's bytes, at any locations. Otherwise an open
+// node takes only the mode, the owner and the user attributes of its file.
+bool FileSystem::AdoptEntry(Node& node, const Entry& entry) {
+  if (node.entry.id != entry.id) return false;
+  OpenFile* const file = node.file.get();
+  const bool is_same_node = IsSameNode(node.entry, entry);
+  if (!is_same_node && !(file && !file->has_diverged && IsRepairOf(node.entry, entry))) {
+    if (file) file->own_attributes = entry.GetAttributes();
+    if (file) host_.InvalidateAttributes(node.id);
+    return false;
+  }
+  nodes_.SetEntry(node, entry);
+  if (file) file->own_attributes.reset();
+  if (is_same_node) return true;
+  Draft draft = file->is_dirty ? file->draft : Draft(CreateContents(entry));
+  if (file->is_dirty) draft.ReplaceBase(CreateContents(entry));
+  ReplaceDraft(*file, std::move(draft));
+  InvalidatePages(node);  // The former objects may have been damaged.
+  return true;
+}
+
+// For a call that no lookup preceded. The kernel then cannot take another inode, so a node that is
+// not open becomes the current version. kRefreshed means that the kernel's size or permissions were
+// out of date.
+Async<Result<FileSystem::Revalidation>> FileSystem::Revalidate(NodePointer node) {
+  const TimePoint requested_at = loop_.Now();
+  Result<Entry> entry = co_await calls_.Lookup(Target(node));
+  if (!entry.ok() && !IsMissing(entry.status())) co_return entry.status();
+  if (!entry.ok() || entry->id != node->entry.id) co_return Revalidation::kMissing;
+  const struct stat former = Describe(*node).attributes;
+  const bool has_same_bytes =
+      AdoptEntry(*node, *entry) && !(node->file && node->file->has_diverged);
+  if (!has_same_bytes && (node->file || entry->is_symlink())) {
+    nodes_.MarkStale(*node);
+    const bool has_same_permissions = HasSamePermissions(former, Describe(*node).attributes);
+    co_return has_same_permissions ? Revalidation::kStale : Revalidation::kRefreshed;
+  }
+  if (!has_same_bytes) {
+    nodes_.SetEntry(*node, std::move(*entry));
+    node->has_stale_size = true;
+    InvalidatePages(*node);
+  }
+  node->refreshed_at = requested_at;
+  nodes_.MarkCurrent(node);
+  const bool is_unchanged =
+      has_same_bytes && HasSamePermissions(former, Describe(*node).attributes);
+  co_return is_unchanged ? Revalidation::kUnchanged : Revalidation::kRefreshed;
+}
+
+// `current` may be null. If it has other changes than appends, those come first, since they would
+// conflict with the publication of the appends.
+bool FileSystem::HasAppendsInOtherVersion(const Entry& entry, const NodePointer& current) const {
+  if (current && current->file && current->file->is_dirty && !HasUnpublishedAppends(*current)) {
+    return false;
+  }
+  return std::ranges::any_of(nodes_.ListOpenNodes(entry.id), [&](const NodePointer& node) {
+    return node != current && HasUnpublishedAppends(*node);
+  });
+}
+
+// Only a publication shows the appends to a former version in another node. Their handles get any
+// error. Returns false if there were none.
+Async<bool> FileSystem::PublishAppends(uint64_t entry_id, ThreadId thread) {
+  bool has_appends = false;
+  const std::vector<NodePointer> versions = nodes_.ListOpenNodes(entry_id);
+  for (const NodePointer& node : versions) {
+    if (!HasUnpublishedAppends(*node)) continue;
+    has_appends = true;
+    NodeLock lock(loop_, node);
+    co_await lock;
+    if (!HasUnpublishedAppends(*node)) continue;
+    const std::optional<PartialAppend>& partial = node->file->partial_append;
+    const bool is_complete =
+        partial &&
+        ((thread != 0 && partial->thread == thread) ||
+         (loop_.Now() - partial->written_at > kMaxWriteRequestGap && node->lock_waiters.empty()));
+    std::ignore = co_await Publish(
+        node, is_complete ? PartialAppendPolicy::kPublish : PartialAppendPolicy::kKeep);
+  }
+  co_return has_appends;
+}
+
+// Returns the node to its published bytes. Only the handles that have changed them get `error`.
+void FileSystem::DiscardDraft(Node& node, const Status& error) {
+  OpenFile& file = *node.file;
+  for (Handle* const writer : file.writers) {
+    if (std::exchange(writer->has_changes, false)) writer->error = error;
+  }
+  // A log can be rotated without its last lines.
+  const bool is_log = file.change_kind == ChangeKind::kAppends && file.published_size > 0;
+  if (!is_log) file.rename_error = error;
+  if (file.has_diverged) {
+    file.draft.DropTail(file.published_size);
+  } else {
+    ReplaceDraft(file, file.draft.GetOriginal());
+  }
+  file.is_dirty = false;
+  file.overwrite.reset();
+  file.partial_append.reset();
+  node.has_stale_size = true;
+  InvalidatePages(node);
+}
+
+// Returns the event of its completion.
+std::shared_ptr<Event> FileSystem::InvalidatePages(const Node& node, uint64_t offset) {
+  const auto is_done = std::make_shared<Event>(loop_);
+  pending_invalidations_[node.id].push_back(is_done);
+  host_.InvalidateAttributes(node.id);
+  host_.InvalidatePages(node.id, offset, [this, id = node.id, is_done] {
+    const auto pending = pending_invalidations_.find(id);
+    std::erase(pending->second, is_done);
+    if (pending->second.empty()) pending_invalidations_.erase(pending);
+    is_done->Set();
+  });
+  return is_done;
+}
+
+// Returns false if none was pending.
+Async<bool> FileSystem::WaitForInvalidations(NodeId id) {
+  const auto found = pending_invalidations_.find(id);
+  if (found == pending_invalidations_.end()) co_return false;
+  const std::vector<std::shared_ptr<Event>> events = found->second;
+  for (const std::shared_ptr<Event>& is_done : events) co_await is_done->Wait();
+  co_return true;
+}
+
+}  // namespace ridgeway::mount

@@ -1,0 +1,258 @@
+"""What a mount stores and shows after failed writes, refused commits, kills and its own end."""
+
+import ctypes
+import errno
+import mmap
+import os
+import platform
+import signal
+import sqlite3
+import struct
+import subprocess
+import sys
+from contextlib import closing, suppress
+
+import pytest
+
+import ridgeway
+from file_process import LIBC, FileProcess, map_file
+from local_cluster import wait_until
+from mounts import (append_bytes, client, create_mount, delete_objects, expect_errno, fill_store,
+                    list_objects, mount, other_mount, refuse_commits, store_objects)
+
+__all__ = ["client", "create_mount", "mount", "other_mount"]  # Fixtures.
+
+
+def test_failed_overwrite_keeps_the_former_contents(mount, other_mount):
+    (mount / "file").write_bytes(b"former")
+    file = open(mount / "file", "wb", 0)
+    file.write(b"new")
+    with fill_store(mount), expect_errno(errno.ENOSPC):
+        file.write(b"er")
+    assert (mount / "file").read_bytes() == b"former"
+    for call in (lambda: file.write(b"er"), lambda: os.fsync(file.fileno()),
+                 lambda: os.rename(mount / "file", mount / "other"), file.close):
+        with expect_errno(errno.ENOSPC):
+            call()
+    assert (other_mount / "file").read_bytes() == b"former"
+    os.rename(mount / "file", mount / "other")
+
+
+def test_failed_write_in_place_changes_nothing(mount, other_mount):
+    (mount / "file").write_bytes(b"0123456789")
+    with open(mount / "file", "r+b", 0) as file:
+        file.write(b"a")
+        assert file.read() == b"123456789"
+        with fill_store(mount, 5), expect_errno(errno.ENOSPC):
+            os.pwrite(file.fileno(), b"XXXXXX", 2)
+        assert (mount / "file").read_bytes() == b"a123456789"
+        os.pwrite(file.fileno(), b"b", 9)
+    assert (other_mount / "file").read_bytes() == b"a12345678b"
+
+
+def test_rename_fails_while_a_descriptor_has_lost_its_changes(mount, client, directory):
+    (mount / "good").write_bytes(b"former")
+    file = open(mount / "temporary", "wb", 0)
+    file.write(b"new")
+    with refuse_commits(client, directory), expect_errno(errno.EROFS):
+        os.rename(mount / "temporary", mount / "good")
+    for call in (lambda: os.rename(mount / "temporary", mount / "good"), file.close):
+        with expect_errno(errno.EROFS):
+            call()
+    assert (mount / "good").read_bytes() == b"former"
+
+
+def test_refused_commit_fails_only_the_descriptors_that_wrote(mount, client, directory):
+    (mount / "file").write_bytes(b"former")
+    with open(mount / "file", "rb", 0) as reader, open(mount / "file", "r+b", 0) as updater:
+        writer = open(mount / "file", "r+b", 0)
+        writer.write(b"lost changes")
+        assert os.pread(reader.fileno(), 99, 0) == b"lost changes"
+        with refuse_commits(client, directory):
+            for call in (writer.close, lambda: os.truncate(mount / "file", 1)):
+                with expect_errno(errno.EROFS):
+                    call()
+        wait_until(lambda: os.pread(reader.fileno(), 99, 0) == b"former", "the former bytes")
+        updater.write(b"F")
+        assert reader.read() == (mount / "file").read_bytes() == b"Former"
+
+
+@pytest.mark.parametrize("event", ["refusal", "repair", "other host"])
+def test_idle_sqlite_connection_destroys_no_later_commit(mount, other_mount, client, directory,
+                                                         tmp_path, event):
+    def insert_rows(host, count):
+        subprocess.run([sys.executable, "-c", f"""
+import sqlite3
+connection = sqlite3.connect({str(host / "data.db")!r}, isolation_level=None)
+for _ in range({count}):
+    connection.execute("insert into rows values (zeroblob(3000))")"""], check=True, timeout=120)
+
+    with closing(sqlite3.connect(mount / "data.db", isolation_level=None)) as connection:
+        connection.executescript("create table rows (value); insert into rows values (1)")
+        if event == "refusal":
+            connection.execute("pragma journal_mode=memory")  # Only the database is published.
+            connection.executescript("begin; insert into rows values (zeroblob(200000))")
+            with refuse_commits(client, directory), pytest.raises(sqlite3.OperationalError):
+                connection.commit()
+            with suppress(sqlite3.OperationalError):
+                connection.execute("pragma journal_mode=delete")
+        elif event == "repair":
+            data = (other_mount / "data.db").read_bytes()
+            client.update(f"{directory}/data.db", locations=store_objects(tmp_path, data))
+        else:
+            insert_rows(other_mount, 1)
+        insert_rows(mount, 5)
+        if event == "repair":
+            connection.execute("insert into rows values (2)")
+        else:
+            with pytest.raises(sqlite3.OperationalError):
+                connection.execute("insert into rows values (2)")
+    with closing(sqlite3.connect(mount / "data.db")) as connection:
+        assert connection.execute("pragma integrity_check").fetchall() == [("ok",)]
+        assert connection.execute("select count(*) from rows").fetchall() == [
+            (6 if event == "refusal" else 7,)]
+
+
+@pytest.mark.parametrize("preparation", [
+    "subprocess.run(['true'])", "os.waitpid(os.fork() or os._exit(0), 0)",
+    "subprocess.run(['sync', file.name])", "os.setgroups(range(10**9, 10**9 + 3000))",
+    # The thread of an io_uring with IORING_SETUP_SQPOLL often closes the process's files.
+    "ctypes.CDLL(None).syscall(425, 8, ctypes.create_string_buffer(bytes(8) + b'\\2', 120))"])
+def test_killed_overwrite_is_not_published_by_another_task(mount, other_mount, preparation):
+    if "setgroups" in preparation and os.geteuid() != 0:
+        pytest.skip("needs root")
+    for index in range(8):
+        (mount / str(index)).write_bytes(b"former")
+        assert subprocess.run([sys.executable, "-S", "-c", f"""
+import ctypes, os, subprocess
+file = open({str(mount / str(index))!r}, "wb", 0)
+file.write(b"new")
+{preparation}
+os.kill(os.getpid(), 9)"""], timeout=120).returncode == -signal.SIGKILL
+        for each in (mount, other_mount):
+            assert (each / str(index)).read_bytes() == b"former"
+
+
+def test_killed_job_keeps_its_redirected_output(mount, other_mount):
+    (mount / "log").write_bytes(b"former")
+    subprocess.run(["sh", "-c", "sh -c 'echo new; kill -9 $$' > log"], cwd=mount, timeout=120)
+    assert (other_mount / "log").read_bytes() == b"new\n"
+
+
+def test_kill_keeps_a_truncation_by_descriptor(mount, other_mount):
+    (mount / "journal").write_bytes(b"former")
+    with FileProcess() as process:
+        assert [process.run_call(*call) for call in [
+            ("open", str(mount / "journal"), os.O_RDWR), ("ftruncate", 0), ("write", b"new")]] == [
+                None, None, 3]
+    assert (other_mount / "journal").read_bytes() == b"new"
+
+
+def test_killed_overwrite_keeps_the_earlier_writes_of_another_process(mount, other_mount):
+    with open(mount / "log", "ab", 0) as logger:
+        logger.write(b"one ")
+        with FileProcess() as process:
+            assert process.run_call("open", str(mount / "log"), os.O_WRONLY | os.O_TRUNC) is None
+        assert (mount / "log").read_bytes() == b"one "
+        logger.write(b"two")
+    assert (other_mount / "log").read_bytes() == b"one two"
+
+
+def test_unmount_stores_the_writes_of_mappings(mount, other_mount):
+    names = [str(index) for index in range(400)]
+    subprocess.run([sys.executable, "-c", f"""
+import ctypes, os
+from file_process import map_file
+addresses = []
+for name in {names}:
+    descriptor = os.open({str(mount.path)!r} + "/" + name, os.O_RDWR | os.O_CREAT)
+    os.ftruncate(descriptor, 3)
+    addresses.append(map_file(descriptor, 3))
+    os.close(descriptor)
+for address in addresses:
+    ctypes.memmove(address, b"new", 3)"""], check=True, timeout=300,
+                   cwd=os.path.dirname(sys.modules["file_process"].__file__))
+    subprocess.run(["fusermount3", "-u", mount.path], check=True, timeout=60)
+    wait_until(lambda: [(other_mount / name).read_bytes() for name in names] == [b"new"] * 400,
+               "the publications")
+
+
+def test_terminated_mount_stores_appends(mount, other_mount):
+    file = open(mount / "log", "ab", 0)
+    file.write(b"line")
+    os.kill(mount.get_pid(), signal.SIGTERM)
+    assert mount.process.wait(timeout=60) == 0
+    with expect_errno(errno.ENOTCONN):
+        file.close()
+    assert (other_mount / "log").read_bytes() == b"line"
+
+
+def test_next_fsync_reports_a_failure_after_munmap(mount, client, directory):
+    (mount / "file").write_bytes(b"old")
+    with open(mount / "file", "r+b") as file:
+        address = map_file(file.fileno(), 3)
+    ctypes.memmove(address, b"new", 3)
+    with refuse_commits(client, directory):
+        LIBC.munmap(address, 3)
+        wait_until(lambda: "cannot store" in mount.log_path.read_text(), "the publication")
+    with open(mount / "file", "rb") as file:
+        with expect_errno(errno.EROFS):
+            os.fsync(file.fileno())
+        os.fsync(file.fileno())
+        assert file.read() == b"old"
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="has its numbers of system calls")
+def test_asynchronous_write_with_o_dsync_is_published(mount, other_mount):
+    io_setup, io_destroy, io_getevents, io_submit = 206, 207, 208, 209
+    (mount / "file").write_bytes(bytes(4096))
+    buffer = mmap.mmap(-1, 4096)
+    buffer[:] = b"n" * 4096
+    context, event, one = ctypes.c_ulong(), ctypes.create_string_buffer(32), ctypes.c_long(1)
+    if LIBC.syscall(io_setup, 1, ctypes.byref(context)) != 0:
+        pytest.skip("needs Linux AIO")
+    with open(os.open(mount / "file", os.O_WRONLY | os.O_DIRECT | os.O_DSYNC), "wb") as file:
+        control_block = ctypes.create_string_buffer(struct.pack(
+            "16xHxxIQQ24x", 1, file.fileno(), ctypes.addressof(ctypes.c_char.from_buffer(buffer)),
+            len(buffer)))
+        assert LIBC.syscall(io_submit, context, one,
+                            ctypes.byref(ctypes.pointer(control_block))) == 1
+        assert LIBC.syscall(io_getevents, context, one, one, event, None) == 1
+        LIBC.syscall(io_destroy, context)
+        assert (other_mount / "file").read_bytes() == buffer[:]
+
+
+@pytest.mark.parametrize("repaired_parts", [[b"former"], [b"for", b"mer"], [b"former and more"]])
+@pytest.mark.parametrize("is_looked_up", [False, True])
+def test_sequential_writer_follows_a_repair(mount, other_mount, client, directory, tmp_path,
+                                            repaired_parts, is_looked_up):
+    with open(mount / "file", "wb", 0) as file:
+        file.write(b"former")
+        os.fsync(file.fileno())
+        file.write(b" new")
+        lost = client.lookup(f"{directory}/file").locations
+        client.update(f"{directory}/file", locations=store_objects(tmp_path, *repaired_parts),
+                      layout=ridgeway.Layout("concatenation"))
+        delete_objects(tmp_path, lost)
+        if is_looked_up:
+            assert (mount / "file").read_bytes() == b"former new"
+    assert (other_mount / "file").read_bytes() == b"former new"
+    assert not [path for path in list_objects(tmp_path) if ".staging" in path.parts]
+
+
+@pytest.mark.parametrize("layout", [ridgeway.Layout("concatenation"), None])
+def test_short_object_shifts_no_bytes(mount, client, directory, tmp_path, layout):
+    parts = [b"a" * 65536, b"b" * (1 << 20), b"c" * (1 << 20)]
+    client.create(f"{directory}/file", size=3 << 20, locations=store_objects(tmp_path, *parts),
+                  layout=layout)
+    with open(mount / "file", "rb", 0) as file:
+        assert os.pread(file.fileno(), 2, 0) == b"aa"
+        with expect_errno(errno.EIO):
+            os.pread(file.fileno(), 2, 1 << 19)
+
+
+def test_append_with_the_layout_copies_adds_only_its_bytes(create_mount, tmp_path):
+    mount = create_mount("--layout", "copies")
+    (mount / "log").write_bytes(bytes(100_000))
+    append_bytes(mount / "log", b"line")
+    assert sum(path.stat().st_size for path in list_objects(tmp_path)) == 100_004
