@@ -26,6 +26,12 @@ Result<Client*> Session::GetClient() {
   return client_.get();
 }
 
+Result<std::unique_ptr<Client>> Session::OpenLongPathClient() {
+  RIDGEWAY_ASSIGN_OR_RETURN(config, LoadConfig());
+  config.allow_long_paths = true;
+  return Client::Open(config);
+}
+
 Result<pb::ControlReply> Session::SendRequest(const pb::ControlRequest& request,
                                               std::optional<Duration> default_timeout) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, GetClient());

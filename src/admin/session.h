@@ -35,6 +35,9 @@ class Session {
   // Opens the client on the first call. The session owns it.
   Result<Client*> GetClient();
 
+  // Returns a new client for the paths that a scan or a backup has, which renames can make long.
+  Result<std::unique_ptr<Client>> OpenLongPathClient();
+
   // Without --timeout, waits for `default_timeout`, or for the timeout of the configuration.
   Result<pb::ControlReply> SendRequest(const pb::ControlRequest& request,
                                        std::optional<Duration> default_timeout = std::nullopt);

@@ -21,12 +21,15 @@ struct FileScan {
   std::vector<EntryId> freed_file_ids;
 };
 
-// Omits the files that this recovery has moved to lost+found.
+// This recovery has moved the files in lost+found there, so none of them moves again.
 Result<FileScan> ScanFiles(InventoryCut& cut, const pb::ShardInventory& inventory,
-                           const FreedLocations& freed) {
+                           const FreedLocations& freed, bool includes_lost_and_found) {
   std::vector<pb::GarbageRange> stack;
   for (const pb::Partition& partition : inventory.space().partitions()) {
-    if (partition.route().directory_id() == inventory.recovery().lost_and_found_id()) continue;
+    if (!includes_lost_and_found &&
+        partition.route().directory_id() == inventory.recovery().lost_and_found_id()) {
+      continue;
+    }
     pb::GarbageRange& range = stack.emplace_back();
     range.set_directory_key(partition.directory_key());
     range.set_first_hash(partition.route().first_hash());
@@ -108,7 +111,8 @@ Result<RepairPlan> PlanFreedFileSalvage(InventoryCut& cut, const PartitionGraph&
     if (!inventory.recovery().is_offline()) continue;
     const ShardId incomplete_shard = freed.FindIncompleteShard(inventory);
     if (freed.empty() && incomplete_shard == 0) continue;
-    RIDGEWAY_ASSIGN_OR_RETURN(scan, ScanFiles(cut, inventory, freed));
+    RIDGEWAY_ASSIGN_OR_RETURN(
+        scan, ScanFiles(cut, inventory, freed, /*includes_lost_and_found=*/!accepts_freed_data));
     if (scan.has_locations && incomplete_shard != 0 && !accepts_freed_data) {
       return MakeArgumentError(
           "shard {} stays offline, because a collector may have freed the data of files that had "
@@ -118,6 +122,13 @@ Result<RepairPlan> PlanFreedFileSalvage(InventoryCut& cut, const PartitionGraph&
           inventory.shard(), incomplete_shard, kMaxFreedLocationCount);
     }
     if (scan.freed_file_ids.empty()) continue;
+    if (!accepts_freed_data) {
+      return MakeArgumentError(
+          "shard {} stays offline, because at least {} of its files were deleted or updated in the "
+          "lost time, and a collector may have freed their data; pass --accept-freed-data to put "
+          "them into lost+found, and delete those that the report names as data_freed",
+          inventory.shard(), scan.freed_file_ids.size());
+    }
     freed_file_ids[inventory.shard()] = EncodeIdSet(std::move(scan.freed_file_ids));
   }
   if (freed_file_ids.empty()) return RepairPlan();

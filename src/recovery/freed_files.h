@@ -30,8 +30,9 @@ class FreedLocations {
 };
 
 // Moves each file of an offline shard that has one of `freed` to lost+found. Requires that the
-// partitions form one tree. Unless `accepts_freed_data`, fails with invalid_argument if `freed` may
-// lack a location of such a file.
+// partitions form one tree. Unless `accepts_freed_data`, fails with invalid_argument if there is
+// such a file, or if `freed` may lack a location of any file. Both include the files that are in
+// lost+found already.
 Result<RepairPlan> PlanFreedFileSalvage(InventoryCut& cut, const PartitionGraph& graph,
                                         const FreedLocations& freed, bool accepts_freed_data);
 

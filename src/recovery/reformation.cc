@@ -87,10 +87,12 @@ Status CheckNoDataIsFreed(const pb::ReformGroupRequest& request, const ProbesByN
   if (request.is_map_unconfirmed() ||
       probes.at(request.map_holder()).is_observation_unconfirmed()) {
     return MakeArgumentError(
-        "no remaining node is known to have reached the controller within replace_after_seconds or "
-        "the garbage delay, so the replica of shard {} on node {} may have been replaced, and a "
-        "collector may have freed the data of its files; pass --accept-freed-data, and verify that "
-        "data unless that node was connected until the others were lost",
+        "the lost controller may have replaced the replica of shard {} on node {}, so a collector "
+        "may have freed the data of its files: no remaining node is known to have reached the "
+        "controller within replace_after_seconds or "
+        "the garbage delay, or one was down for longer, or its replicas were being moved; pass "
+        "--accept-freed-data, and verify that "
+        "data",
         request.group(), request.node());
   }
   return {};

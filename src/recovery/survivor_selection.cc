@@ -53,20 +53,41 @@ bool AwaitsFirstLeaderAndVoter(const pb::ReplicaProbe& newest_map,
          !std::ranges::all_of(survivor.voters(), has_answered);
 }
 
-// A collector can get a location that a replica still has only after the replica was replaced, and
-// after the garbage delay. Both periods may start when the node loses contact, so they do not add
-// up.
-bool IsMapConfirmed(const ProbesByNode& probes) {
+uint64_t GetLowestGarbageDelayMs(const ProbesByNode& probes) {
   std::optional<uint64_t> garbage_delay_s;
   for (const auto& [node, probe] : probes) {
     if (!probe.has_garbage_settings()) continue;
     garbage_delay_s = std::min(garbage_delay_s.value_or(UINT64_MAX), probe.garbage_delay_s());
   }
-  return std::ranges::any_of(probes, [&](const auto& item) {
+  return garbage_delay_s.value_or(0) * 1000;
+}
+
+uint64_t GetControllerSilenceMs(const pb::ReplicaProbe& probe) {
+  return probe.has_controller_silence_ms() ? probe.controller_silence_ms() : UINT64_MAX;
+}
+
+// A collector can get a location that a replica still has only after the replica was replaced, and
+// after the garbage delay. Both periods may start when the node loses contact, so they do not add
+// up. They start earlier for a node that the newest map has as down, and one that it has as leaving
+// is replaced without a delay.
+bool MayHaveMissedDelivery(const pb::ReplicaProbe& probe, const ProbesByNode& probes) {
+  uint64_t silence_ms = GetControllerSilenceMs(probe);
+  if (probe.has_write_silence_ms()) silence_ms = std::min(silence_ms, probe.write_silence_ms());
+  uint64_t map_age_ms = UINT64_MAX;
+  for (const auto& [node, other] : probes)
+    map_age_ms = std::min(map_age_ms, GetControllerSilenceMs(other));
+  const bool is_leaving = probe.is_leaving_in_map() || !probe.is_active();
+  return std::max(map_age_ms, probe.is_down_in_map() ? silence_ms : 0) >=
+         std::max(is_leaving ? 0 : probe.replacement_delay_ms(), GetLowestGarbageDelayMs(probes));
+}
+
+// The controller's request stands for all shards, which a later command may recover.
+bool IsMapConfirmed(GroupId group, const pb::ReplicaProbe& survivor, const ProbesByNode& probes) {
+  if (group != kControllerGroup) return !MayHaveMissedDelivery(survivor, probes);
+  return std::ranges::none_of(probes, [&](const auto& item) {
     const pb::ReplicaProbe& probe = item.second;
-    return probe.has_controller_silence_ms() &&
-           probe.controller_silence_ms() <
-               std::max(probe.replacement_delay_ms(), garbage_delay_s.value_or(0) * 1000);
+    return (probe.node() == survivor.node() || probe.has_garbage_settings()) &&
+           MayHaveMissedDelivery(probe, probes);
   });
 }
 
@@ -119,7 +140,7 @@ Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode&
     request.set_first_overwritten_index(later_term->index());
   request.set_min_map_version(newest_map.map_version());
   request.set_map_holder(newest_map.node());
-  request.set_is_map_unconfirmed(!IsMapConfirmed(probes));
+  request.set_is_map_unconfirmed(!IsMapConfirmed(group, survivor, probes));
   for (const NodeId member : members) {
     if (!probes.contains(member)) request.add_lost_nodes(member);
   }

@@ -89,7 +89,7 @@ Status VisitSweepCandidates(Session& session, absl::FunctionRef<void(const Locat
 // The mark harms no file, so it needs no condition. One that has left its path stays unmarked.
 Status MarkOwners(Session& session, std::span<const Location> locations) {
   constexpr size_t kBatchSize = 4096;
-  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.OpenLongPathClient());
   LocationSet marked_locations;
   for (const Location& location : locations)
     marked_locations.emplace(location.object, location.server);

@@ -123,7 +123,9 @@ Status RestoreSuspension::EndForeignSuspension(Session& session, const std::stri
     RIDGEWAY_RETURN_IF_ERROR(queues.status());
     RIDGEWAY_RETURN_IF_ERROR(suspension.TakeOver(*queues, reason));
   }
-  const Result<SharedLocations> shared = suspension.SearchOwners({});
+  // SearchOwners marks files only with the queue on.
+  const Status marking = MarkOwnersOfSharedLocations(session);
+  const Result<SharedLocations> shared = marking.ok() ? suspension.SearchOwners({}) : marking;
   Status status = shared.ok() ? CheckNoLocationIsShared(*shared, kSharingAdvice) : shared.status();
   if (status.ok()) return suspension.End();
   if (suspension.reason_ != reason)

@@ -20,7 +20,7 @@ class RestoreSuspension {
                                                    const std::string& reason_prefix);
 
   // Ends the suspension `reason` of another command, unless the queue is on and files share a
-  // location.
+  // location. First marks each file that has a location of a shared file.
   static Status EndForeignSuspension(Session& session, const std::string& reason);
 
   const std::string& reason() const { return reason_; }

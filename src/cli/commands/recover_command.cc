@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "cli/commands/check_command.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/lost_seals.h"
 #include "cli/commands/recovery_report.h"
 #include "controller/reported_quorum.h"
 #include "raft/incarnation.h"
@@ -67,6 +68,8 @@ Status ReconcileAndCheck(Session& session, RemoteCluster& cluster, RecoveryGuard
   };
   if (!result.report.shards.empty()) {
     RIDGEWAY_RETURN_IF_ERROR(cluster.RetryUntilAvailable(find_conflicts, kElectionTimeout));
+    RIDGEWAY_RETURN_IF_ERROR(cluster.RetryUntilAvailable(
+        [&] { return AddLostSeals(session, result.report); }, kElectionTimeout));
   }
   RIDGEWAY_ASSIGN_OR_RETURN(check, CheckCluster(session, /*skips_locations=*/true));
   result.check = std::move(check);
@@ -153,7 +156,7 @@ void AddRecoverCommand(Command& admin) {
       .AddFlag("--accept-data-loss", arguments->accepts_data_loss,
                "Give up the writes that only the lost nodes have")
       .AddFlag("--accept-freed-data", arguments->accepts_freed_data,
-               "Accept files whose data a collector may have freed, if they cannot be found")
+               "Accept files whose data a collector may have freed")
       .AddFlag("--allow-empty", arguments->allows_empty,
                "Start an empty shard if no replica survives");
 }

@@ -33,7 +33,8 @@ std::pair<std::string_view, std::string_view> DescribeFinding(Finding finding) {
               "a write at or below it may have been applied although its client saw it fail; no "
               "data is freed for it"};
     case Finding::kUnsealed:
-      return {"unsealed", "its seal was removed, because its tree may have lost or regained files"};
+      return {"unsealed",
+              "its seal was lost or removed, and its tree may have lost or regained files"};
     case Finding::kLostAndFound:
       break;
   }
@@ -100,7 +101,7 @@ std::vector<std::string> ListWarnings(const RecoveryResult& result) {
         "of "
         "recovered files after the garbage delay was lowered, or after a survivor was replaced "
         "early: "
-        "by 'admin remove', by a move, or because it was already down");
+        "by 'admin remove', or by a move that began after the cut");
   }
   if (!result.conflicts.is_queue_enabled) {
     std::ranges::move(DescribeSharedLocations(result.conflicts.shared),

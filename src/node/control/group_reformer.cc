@@ -49,6 +49,25 @@ int64_t GetRecoveryTimeUs(const ClusterTime& time, TimePoint now) {
   return std::max<int64_t>(time.GetIssueTimeUs(now), time.GetWallTime(now) / 1us);
 }
 
+bool IsLeavingAnyShard(const ClusterMap& map, NodeId node) {
+  return std::ranges::any_of(map.groups(), [&](const auto& item) {
+    const pb::GroupRecord& group = item.second;
+    return group.id() != kControllerGroup &&
+           std::ranges::count(group.observed().voters(), node) > 0 &&
+           std::ranges::count(group.target_voters(), node) == 0;
+  });
+}
+
+// Returns 0 if no replica remembers a write.
+int64_t FindNewestWriteTimeUs(const LocalReplicas& replicas) {
+  int64_t time_us = 0;
+  for (const raft::GroupStatus& status : replicas.host().GetGroupStatuses()) {
+    if (const Replica* replica = replicas.FindReplica(status.group))
+      time_us = std::max(time_us, replica->state().retries.FindNewestIssueTimeUs());
+  }
+  return time_us;
+}
+
 }  // namespace
 
 Result<pb::ControlReply> GroupReformer::ProbeReplica(const pb::ProbeReplicaRequest& request) {
@@ -90,6 +109,12 @@ Result<pb::ControlReply> GroupReformer::ProbeReplica(const pb::ProbeReplicaReque
     probe.set_had_controller_contact(*silence < dependencies_.reporter.GetReplacementDelay());
   }
   probe.set_replacement_delay_ms(dependencies_.reporter.GetReplacementDelay() / 1ms);
+  probe.set_is_leaving_in_map(IsLeavingAnyShard(map, local_node_));
+  probe.set_is_down_in_map(own_record != nullptr && !own_record->up());
+  if (const int64_t write_time_us = probe.is_down_in_map() ? FindNewestWriteTimeUs(replicas) : 0) {
+    const int64_t now_us = GetRecoveryTimeUs(dependencies_.time, dependencies_.loop.Now());
+    if (now_us >= write_time_us) probe.set_write_silence_ms((now_us - write_time_us) / 1000);
+  }
   probe.set_route_version(map.GetRouteVersion(group));
   if (const pb::GroupRecord* record = map.FindGroup(group)) {
     probe.set_observed_term(record->observed().term());

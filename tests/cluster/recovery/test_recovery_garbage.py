@@ -13,16 +13,19 @@ def disaster(create_cluster):
     return Disaster(create_cluster(node_count=5))
 
 
-def recover_shards(disaster, groups, expected_status=0):
+def recover_shards(disaster, groups, *arguments, expected_status=0):
     result = disaster.cluster.run_json("admin", "recover-shard", *groups, "--accept-data-loss",
-                                       expected_status=expected_status)
+                                       *arguments, expected_status=expected_status)
     return [(finding["kind"], finding["path"]) for finding in result["findings"]]
 
 
 def test_file_with_freed_data_goes_to_lost_and_found(disaster):
     disaster.lose_rename_of_collected_file()
-    (_, lost_and_found), *findings = recover_shards(disaster,
-                                                    disaster.get_groups_without_majority())
+    groups = disaster.get_groups_without_majority()
+    refusal = disaster.cluster.run("admin", "recover-shard", *groups, "--accept-data-loss",
+                                   expected_status=1)
+    assert "stays offline" in refusal.stderr and "--accept-freed-data" in refusal.stderr
+    (_, lost_and_found), *findings = recover_shards(disaster, groups, "--accept-freed-data")
     assert findings == [("data_freed", f"{lost_and_found}/lost/freed")]
     freed, intact = disaster.client.lookup_many(["/lost/freed", "/lost/intact"])
     assert freed is None and intact.locations == [(7, 2)]

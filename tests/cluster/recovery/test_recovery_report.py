@@ -5,7 +5,7 @@ import subprocess
 import ridgeway
 
 from disaster import Disaster, remove_nodes_and_start_others, wait_until_maps_are_stored
-from local_cluster import get_program_path
+from local_cluster import get_program_path, wait_until
 
 
 def test_report_names_the_trash_of_a_shard_without_directories(create_cluster, tmp_path):
@@ -43,7 +43,7 @@ def test_report_outlasts_a_failed_output_and_a_migration(create_cluster):
     cluster = disaster.cluster
     disaster.lose_rename_of_collected_file()
     recover = ["admin", "recover-shard", *map(str, disaster.get_groups_without_majority()),
-               "--accept-data-loss"]
+               "--accept-data-loss", "--accept-freed-data"]
     with open("/dev/full", "wb") as output_file:
         assert subprocess.run([get_program_path("ridgeway"), "--config", cluster.config_path,
                                *recover], stdout=output_file).returncode == 1
@@ -52,3 +52,21 @@ def test_report_outlasts_a_failed_output_and_a_migration(create_cluster):
     report = cluster.run_json(*recover)
     assert {"kind": "data_freed", "path": path} in report["findings"]
     assert any("missing at both paths" in warning for warning in report["warnings"])
+
+
+def test_report_names_a_seal_of_which_no_shard_has_a_trace(create_cluster):
+    disaster = Disaster(create_cluster(node_count=5))
+    client, cluster = disaster.client, disaster.cluster
+    sealed_path = '/lost/\x01a "é"'
+    for path in (sealed_path, "/lost/reopened"):
+        client.mkdir(path)
+    disaster.stop_survivor()
+    client.seal_tree("/lost/reopened")
+    client.unseal_tree("/lost/reopened")
+    client.seal_tree(sealed_path)
+    wait_until(lambda: len(cluster.run_json("admin", "events", "--kind", "tree_sealed")) == 2,
+               "the events of the seals")
+    disaster.lose_majority()
+    report = cluster.run_json("admin", "recover-shard", *disaster.get_groups_without_majority(),
+                              "--accept-data-loss")
+    assert report["findings"] == [{"kind": "unsealed", "path": sealed_path}]

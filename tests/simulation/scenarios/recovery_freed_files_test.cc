@@ -81,6 +81,15 @@ class RecoveryFreedFilesTest : public testing::Test, public LostMajorityScenario
     return count;
   }
 
+  void ExpectRefusalAndAcceptFreedData() {
+    WaitUntilQuiescent();
+    LoseMajority();
+    EXPECT_THAT(recovery_.RecoverAll().message(), HasSubstr("--accept-freed-data"));
+    EXPECT_TRUE(FindLeaderState(lost_)->recovery.is_offline());
+    const Status status = recovery_.RecoverAll(/*allows_empty=*/false, /*accepts_freed_data=*/true);
+    EXPECT_TRUE(status.ok()) << status.ToString();
+  }
+
   std::string GetLostAndFoundPath() {
     const recovery::Findings& findings = recovery_.report().findings;
     EXPECT_THAT(findings, ElementsAre(testing::Key(recovery::Finding::kLostAndFound)));
@@ -102,7 +111,7 @@ TEST_F(RecoveryFreedFilesTest, FilesWithDeliveredLocationsGoToLostAndFound) {
   PublishAndDelete("/lost/data/received");
   ASSERT_EQ(ReadGarbage().locations.size(), 1);
   PublishAndDelete("/lost/data/queued");
-  LoseMajorityAndRecover();
+  ExpectRefusalAndAcceptFreedData();
   EXPECT_THAT(Walk("/lost/data"), ElementsAre("/lost/data/queued"));
   const std::string directory = GetLostAndFoundPath() + "/lost/data";
   EXPECT_THAT(Walk(directory), ElementsAre(directory + "/acknowledged", directory + "/received"));
@@ -117,7 +126,7 @@ TEST_F(RecoveryFreedFilesTest, ReadsAllPagesOfFilesAndOfDeliverableLocations) {
   StopSurvivor();
   for (int index = 0; index < kFileCount; ++index) PublishAndDelete(fmt::format("/lost/{}", index));
   ASSERT_FALSE(ReadGarbage().locations.empty());
-  LoseMajorityAndRecover();
+  ExpectRefusalAndAcceptFreedData();
   EXPECT_THAT(Walk("/lost"), ElementsAre("/lost/intact"));
 }
 
@@ -134,6 +143,23 @@ TEST_F(RecoveryFreedFilesTest, ShardStaysOfflineIfFreedLocationsAreForgotten) {
   EXPECT_TRUE(recovery_.report().may_lack_freed_locations);
   EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk);
 }
+
+// The removal of the stale partition moves the last copy of the file to lost+found first.
+class RecoveryOfMigratedFileTest : public RecoveryFreedFilesTest,
+                                   public testing::WithParamInterface<bool> {};
+
+TEST_P(RecoveryOfMigratedFileTest, FreedFileInLostAndFoundNeedsTheFlag) {
+  CreateWithLocations("/lost/file");
+  StopSurvivor();
+  ASSERT_EQ(Wait(StartMigrate("/lost", published_shard_)), ErrorCode::kOk);
+  ASSERT_EQ(Wait(StartDelete("/lost/file")), ErrorCode::kOk);
+  if (GetParam()) ReleaseMoreLocationsThanAShardKeeps();
+  ASSERT_GT(CollectGarbage(), GetParam() ? kMaxFreedLocationCount : 0);
+  ExpectRefusalAndAcceptFreedData();
+  EXPECT_EQ(Lookup(GetLostAndFoundPath() + "/lost/file"), ErrorCode::kOk);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsLocationForgotten, RecoveryOfMigratedFileTest, testing::Bool());
 
 TEST_F(RecoveryFreedFilesTest, ShardStaysOfflineIfAnEarlierCommandEmptiedTheFreeingShard) {
   CreateWithLocations("/lost/file");
@@ -159,7 +185,7 @@ TEST_F(RecoveryFreedFilesTest, LocationsFreedBeforeTheSurvivorsLastWriteMayBeFor
   StopSurvivor();
   PublishAndDelete("/lost/freed");
   ASSERT_EQ(CollectGarbage(), 1);
-  LoseMajorityAndRecover();
+  ExpectRefusalAndAcceptFreedData();
   EXPECT_THAT(Walk("/lost"), ElementsAre("/lost/intact"));
   EXPECT_FALSE(recovery_.report().may_lack_freed_locations);
 }
@@ -220,9 +246,9 @@ TEST_F(RecoveryAfterUpgradeTest, SurvivorWithAWriteAfterTheUpgradeNeedsNoFlag) {
   PublishAndDelete("/lost/file");
   ASSERT_NO_FATAL_FAILURE(CollectInEarlierFormat());
   simulator().RunFor(5s);
-  CreateWithLocations("/lost/freed");
   CreateWithLocations("/lost/intact");
   StopSurvivor();
+  CreateWithLocations("/lost/freed");
   PublishAndDelete("/lost/freed");
   ASSERT_EQ(CollectGarbage(), 1);
   LoseMajorityAndRecover();

@@ -360,6 +360,53 @@ TEST_P(RecoveryAfterReplacementTest, GarbageDelayRunsDuringTheReplacementDelay) 
   EXPECT_LT(simulator_.Now() - isolation_time, NodeOptions().replacement_delay + 35s);
 }
 
+// The node with index 3 remains too, and has reached the controller until the loss.
+class RecoveryWithRecentMapTest : public RecoveryAfterReplacementTest {
+ protected:
+  void SetUp() override {
+    StartCluster({.node_count = 4, .domain_count = 3});
+    EnableGarbageQueue();
+    CreateFileWithLocation();
+  }
+
+  Status ReformFirstShard() {
+    SimulatedRecovery recovery(simulator_, *cluster_);
+    return recovery::ReformGroups(recovery, {kControllerGroup, kFirstShard}, /*allows_empty=*/false)
+        .status();
+  }
+
+  void LoseMajorityWhileSurvivorIsDown(Duration downtime) {
+    StopNodes({2});
+    simulator_.RunFor(downtime);
+    StopNodes({0, 1});
+    StartNodes({2});
+  }
+};
+
+TEST_P(RecoveryWithRecentMapTest, SurvivorThatWasDownForTheReplacementDelayIsRefused) {
+  LoseMajorityWhileSurvivorIsDown(NodeOptions().replacement_delay - 5s);
+  EXPECT_THAT(ReformFirstShard().message(), HasSubstr("may have replaced the replica of shard 1"));
+}
+
+TEST_P(RecoveryWithRecentMapTest, SurvivorThatWasBrieflyDownIsAccepted) {
+  LoseMajorityWhileSurvivorIsDown(3s);
+  EXPECT_EQ(ReformFirstShard().ToString(), Status().ToString());
+}
+
+TEST_P(RecoveryWithRecentMapTest, SurvivorThatWasBeingDrainedIsRefused) {
+  pb::ControlRequest request;
+  request.mutable_drain_node()->set_node(GetId(2));
+  ASSERT_TRUE(cluster_->Control(request).ok());
+  const auto knows_of_drain = [&] {
+    return cluster_->FindMember(2)->map_copy().map().FindNode(GetId(2))->lifecycle() ==
+           pb::NodeRecord::DRAINING;
+  };
+  ASSERT_TRUE(simulator_.RunUntil(knows_of_drain, 10s));
+  for (const size_t index : {0, 1}) cluster_->GetMachine(index).Kill();
+  simulator_.RunFor(2s);
+  EXPECT_THAT(ReformFirstShard().message(), HasSubstr("may have replaced the replica of shard 1"));
+}
+
 TEST_P(RecoveryMembershipTest, TimeOfLossPrecedesTheDowntimeOfASoleSurvivor) {
   StartCluster({.node_count = 3});
   ASSERT_EQ(Create("/file"), ErrorCode::kOk);
@@ -398,6 +445,7 @@ TEST_P(RecoveryMembershipTest, RemovedNodeCanBeTheSurvivor) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryAfterReplacementTest, GetTestSeeds());
+INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryWithRecentMapTest, GetTestSeeds());
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryMembershipTest, GetTestSeeds());
 
 }  // namespace

@@ -7,8 +7,7 @@ namespace ridgeway::simulation {
 namespace {
 
 // No file that is live, or restorable from the trash, has an object that a collector has freed. A
-// recovery may bring one back only in lost+found and with its name in the report, or with the
-// operator's --accept-freed-data.
+// recovery may bring one back only with the operator's --accept-freed-data, in lost+found too.
 class FreedObjectChecker final : public Feature {
  public:
   using Feature::Feature;
@@ -47,10 +46,10 @@ class FreedObjectChecker final : public Feature {
 
   void CheckReport(const RecoveryRecord& recovery) {
     for (const auto& [id, path] : std::exchange(salvaged_paths_, {})) {
-      if (recovery.accepts_freed_data || store_->FindOwnerPath(id) != path) continue;
-      RIDGEWAY_COVER("combination.freed_file_reported");
-      if (!recovery.HasFinding("data_freed", path))
-        world_.Fail("the recovery's report does not say that the data of {} was freed", path);
+      if (!recovery.accepts_freed_data)
+        world_.Fail("the recovery has put {} online unasked, although its data was freed", path);
+      if (recovery.HasFinding("data_freed", path))
+        RIDGEWAY_COVER("combination.freed_file_reported");
     }
   }
 
