@@ -44,6 +44,22 @@ def test_old_clients_cannot_free_shared_data(tmp_path):
         cluster.assert_equal_replicas()
 
 
+def test_old_rename_from_another_shard_returns_no_shared_location(tmp_path):
+    with (run_previous_cluster(tmp_path / "cluster") as cluster,
+          start_client(cluster, PREVIOUS) as old_client):
+        cluster.restart_nodes(cluster.get_node_numbers(), CURRENT)
+        cluster.wait_for_newest_feature_version()
+        cluster.run("admin", "balancer", "off")
+        cluster.run("garbage", "enable")
+        for shard in (1, 2):
+            cluster.run("mkdir", f"/{shard}")
+            cluster.run("admin", "migrate", f"/{shard}", "--to", shard)
+        cluster.run("create", "/1/new")
+        cluster.run("create", "/2/shared", "--shared", "--location", "7:1")
+        rename = "client.rename('/1/new', '/2/shared', replace=True)"
+        assert evaluate(old_client, f"len({rename}.locations)") == "0"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 ignores is_shared")
 def test_previous_import_fails_or_keeps_the_mark(tmp_path):
     line = b'{"path": "/file", "locations": [[7, 1]], "is_shared": true}\n'

@@ -84,6 +84,16 @@ void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, 
     routes = EncodeRoutes(origin, request, reply.disposition, partition);
     reply.routes = routes;
   }
+  std::string replaced_entry;
+  if (request.operation == Operation::kRename && origin.feature_version < kAttributeFeatureVersion)
+      [[unlikely]] {
+    // Such a client cannot see the mark, and FindSharingRefusal sees only this shard's files.
+    if (Entry entry; DecodeReplyEntry(reply.entry, entry) && entry.is_shared()) {
+      entry.locations.clear();
+      AppendReplyEntry(entry, replaced_entry, /*version_base=*/0);
+      reply.entry = replaced_entry;
+    }
+  }
   sender_.EncodeReply(origin, request, reply, output);
 }
 
