@@ -85,7 +85,8 @@ class Disaster:
         cluster.run("admin", "migrate", "/lost/plain/delegated", "--to", self.other_shard)
 
     def stop_survivor(self) -> None:
-        self.cluster.run("admin", "check")  # Every replica has then applied the earlier writes.
+        # Every replica has then applied the earlier writes.
+        self.cluster.run("admin", "check", "--skip-locations")
         self.cluster.stop_nodes(self.survivor)
 
     def lose_majority(self) -> None:

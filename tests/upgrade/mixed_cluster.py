@@ -196,7 +196,7 @@ class MixedCluster(LocalCluster):
 
     def assert_equal_replicas(self, release: Release = CURRENT) -> None:
         def compare_all_replicas() -> bool:
-            report = self.run_with(release, "admin", "check")
+            report = self.run_with(release, "admin", "check", expected_status=None)
             # "ok" may be false, since the files of several benchmark runs share locations.
             assert report["problems"] == []
             return not report["unchecked_replicas"]

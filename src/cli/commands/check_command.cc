@@ -153,6 +153,16 @@ Status AddLocationFindings(Session& session, CheckResult& result) {
   return {};
 }
 
+Status GetCheckStatus(const CheckResult& result) {
+  if (result.IsOk()) return {};
+  if (const size_t problem_count = result.report.problems.size(); problem_count > 0)
+    return Status(ErrorCode::kCorruption,
+                  fmt::format("the check found {} problems", problem_count));
+  return Status(ErrorCode::kExists,
+                fmt::format("the check found {} shared and {} queued locations of existing files",
+                            result.shared.count, result.queued.count));
+}
+
 Status RunCheck(Session& session, const CheckArguments& arguments) {
   // The files come first, because they can be repaired while a shard has no leader for the cut.
   RIDGEWAY_ASSIGN_OR_RETURN(scrub, ScrubNodes(session));
@@ -191,12 +201,7 @@ Result<CheckOutput> CheckCluster(Session& session, bool skips_locations, ScrubRe
   }
   std::ranges::copy(scrub.problems, std::back_inserter(result.report.problems));
   result.scrub = std::move(scrub);
-  const size_t problem_count = result.report.problems.size();
-  return CheckOutput{FormatJson(result), FormatText(result),
-                     problem_count == 0
-                         ? Status()
-                         : Status(ErrorCode::kCorruption,
-                                  fmt::format("the check found {} problems", problem_count))};
+  return CheckOutput{FormatJson(result), FormatText(result), GetCheckStatus(result)};
 }
 
 void AddCheckCommand(Command& admin) {

@@ -82,9 +82,8 @@ def test_data_directories_open(create_cluster, fixture_directory):
     # No replica may have been rebuilt from the others.
     assert list(cluster.directory.glob("node-*/data/discarded-*")) == []
     assert "level=error" not in cluster.get_log_tails(line_count=10_000)
-    report = cluster.run_json("admin", "check")
-    # The fixtures' files share locations, so "ok" is false for those with a garbage queue.
-    assert report["problems"] == [] and report["unchecked_replicas"] == []
+    report = cluster.run_json("admin", "check", "--skip-locations")  # The files share some.
+    assert report["ok"] and report["unchecked_replicas"] == []
 
     assert cluster.run_json("create", "/split/new")["id"] not in {entry["id"] for entry in entries}
     cluster.run("quota", "clear", "/split")  # A quota prevents the merge.

@@ -53,9 +53,9 @@ def test_check_reports_two_owners_only_while_the_queue_is_on(create_cluster):
     assert cluster.run("admin", "check").stdout.endswith(": ok\n")
     cluster.run("garbage", "enable", "--skip-check")
     cluster.run("garbage", "enable", "--delay", 5)
-    output = cluster.run("admin", "check").stdout
+    output = cluster.run("admin", "check", expected_status=1).stdout
     assert 'the location 7:1: "/first", "/second"' in output and not output.endswith(": ok\n")
-    assert cluster.run_json("admin", "check")["shared_locations"] == [
+    assert cluster.run_json("admin", "check", expected_status=1)["shared_locations"] == [
         {"location": "7:1", "owner_count": 2, "paths": ["/first", "/second"]}]
     assert not cluster.run_json("admin", "check", "--skip-locations")["shared_locations"]
     cluster.run("garbage", "disable")
@@ -202,13 +202,13 @@ def test_backlog_counts_as_an_owner(create_cluster):
     cluster.run("garbage", "enable", "--delay", DELAY_S)
     client.create("/kept", locations=[(7, 1)])
     client.create("/deleted", locations=[(7, 1), (7, 2)])
-    assert not cluster.run_json("admin", "check")["ok"]
+    assert not cluster.run_json("admin", "check", expected_status=1)["ok"]
     client.delete("/deleted")
-    report = cluster.run_json("admin", "check")
+    report = cluster.run_json("admin", "check", expected_status=1)
     assert not report["ok"]
     assert report["queued_locations"] == [{"location": "7:1", "path": "/kept"}]
     cluster.run("garbage", "disable")
-    assert 'the location 7:1 of "/kept"' in cluster.run("admin", "check").stdout
+    assert 'the location 7:1 of "/kept"' in cluster.run("admin", "check", expected_status=1).stdout
     cluster.run("garbage", "enable", "--delay", 0)
     assert cluster.run_json("admin", "check")["ok"]
     assert drain_garbage(cluster, client) == [2]

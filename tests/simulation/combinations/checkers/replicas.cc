@@ -24,7 +24,8 @@ class ReplicaChecker final : public Feature {
     checker_->CheckPartitions();
     if (!checker_->violations().empty()) return world_.Fail("{}", checker_->violations().front());
     const CommandRecord check = world_.RunCommand(actor, "admin check");
-    if (!check.has_succeeded())
+    // Files that share a location are a mistake of the clients, which some features make.
+    if (!check.has_succeeded() && !check.HasError("queued locations of existing files"))
       return world_.Fail("admin check failed: {}{}", check.output, check.errors);
     CheckEntriesAreReachable();
   }
