@@ -1,7 +1,5 @@
 #include "backup/backup_quotas.h"
 
-#include <map>
-#include <set>
 #include <span>
 
 #include "admin/concurrent_calls.h"
@@ -43,24 +41,6 @@ void ReportDifference(const pb::Quota& backup_quota, const QuotaLimits& limits) 
       fmt::format("warning: {} keeps its quota; that of the backup allows {} entries and {} bytes",
                   QuoteText(backup_quota.path()), format_limit(backup_limits.entry_count),
                   format_limit(backup_limits.size_bytes)));
-}
-
-// Each quota adds a partition to its directory's shard, so this divides the directories that lead
-// to many. The balancer has already divided the large ones.
-void SpreadParentDirectories(Client& client, std::span<const pb::Quota* const> quotas) {
-  constexpr size_t kMinChildCount = 128;
-  std::set<std::string_view> paths;
-  std::map<std::string_view, size_t> child_counts;
-  for (const pb::Quota* quota : quotas) {
-    for (std::string_view path = quota->path(); !IsRootPath(path) && paths.insert(path).second;
-         path = GetParentPath(path)) {
-      ++child_counts[GetParentPath(path)];
-    }
-  }
-  DirectorySpreader spreader(client);
-  for (const auto& [path, count] : child_counts) {
-    if (count >= kMinChildCount) spreader.SplitIfSmall(std::string(path));
-  }
 }
 
 // On a shard that has no room, each new quota migrates its directory. Concurrent migrations fail
@@ -107,9 +87,7 @@ Status WriteQuotas(ClusterCut& cut, BackupWriter& writer) {
 
 Status RestoreQuotas(Session& session, const std::vector<pb::Quota>& quotas) {
   if (quotas.empty()) return Status();
-  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
-  config.allow_long_paths = true;
-  RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config));
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.OpenLongPathClient());
   std::vector<const pb::Quota*> missing_quotas;
   const auto compare_quota = [&](AsyncClient& async_client, size_t index, StatusCallback done) {
     const pb::Quota* quota = &quotas[index];
@@ -125,7 +103,9 @@ Status RestoreQuotas(Session& session, const std::vector<pb::Quota>& quotas) {
     });
   };
   Status comparison = RunConcurrentCalls(*client, quotas.size(), compare_quota);
-  SpreadParentDirectories(*client, missing_quotas);
+  std::vector<std::string> paths;
+  std::ranges::transform(missing_quotas, std::back_inserter(paths), &pb::Quota::path);
+  DirectorySpreader(*client).SpreadParentDirectories(paths);
   RIDGEWAY_RETURN_IF_ERROR(SetQuotas(session, *client, missing_quotas));
   if (!missing_quotas.empty()) {
     PrintMessage(fmt::format("set the quotas of {} directories as in the backup, such as {}",

@@ -1,10 +1,10 @@
 #include "backup/restore.h"
 
-#include "admin/concurrent_calls.h"
 #include "admin/garbage/restore_guard.h"
 #include "admin/garbage/shared_locations.h"
 #include "admin/output.h"
 #include "backup/backup_quotas.h"
+#include "backup/backup_seals.h"
 #include "backup/backup_verifier.h"
 #include "backup/cluster_metadata.h"
 #include "backup/duplicate_trees.h"
@@ -134,32 +134,17 @@ Status RecordRestoreEvent(Session& session, std::string_view file_path, const Re
   return session.SendRequest(request).status();
 }
 
-// A seal says that its tree is final, and would stop the restore of a missing entry.
-Status RestoreSeals(Session& session, const std::vector<std::string>& paths, bool is_complete) {
-  if (paths.empty()) return Status();
-  if (!is_complete) {
-    PrintMessage(
-        fmt::format("warning: entries may be missing, so {} trees are not sealed, such as {}",
-                    paths.size(), QuoteText(paths.front())));
-    return Status();
-  }
-  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
-  return RunConcurrentCalls(
-      *client, paths.size(), [&](AsyncClient& async_client, size_t index, StatusCallback done) {
-        async_client.SealTree(
-            paths[index],
-            [done = std::move(done)](const Result<uint64_t>& seal_id) { done(seal_id.status()); });
-      });
-}
-
 Status CreateEntries(Session& session, const BackupReader& backup, const RestoreScope& scope,
                      TrashStaging& trash, RestoredLocations& locations,
                      const RestoreRequest& request, RestoreGuard& guard) {
   ImportOptions options = request.import;
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
+  // A partial backup lacks the attributes of the directories on its skipped shards.
+  const bool has_all_shards = !backup.metadata() || backup.metadata()->skipped_shards().empty();
+  options.removes_absent_attributes = has_all_shards;
   options.acquire_fence = std::bind_front(&RestoreGuard::AcquireFence, &guard);
-  options.on_create_result = [&](const EntryRecord& record, ErrorCode code) {
+  options.on_write_result = [&](const EntryRecord& record, ErrorCode code) {
     const bool exists = code == ErrorCode::kOk || code == ErrorCode::kExists;
     if (code == ErrorCode::kOk) locations.MarkCreated(record);
     if (code == ErrorCode::kOutcomeUnknown) guard.RecordUnknownOutcome();
@@ -203,8 +188,7 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
   }
   RIDGEWAY_RETURN_IF_ERROR(trash_status);
   RIDGEWAY_RETURN_IF_ERROR(RestoreQuotas(session, root_quotas));
-  const bool is_complete = skipped_entry_status.ok() &&
-                           (!backup.metadata() || backup.metadata()->skipped_shards().empty());
+  const bool is_complete = skipped_entry_status.ok() && has_all_shards;
   RIDGEWAY_RETURN_IF_ERROR(RestoreSeals(session, sealed_paths, is_complete));
   return skipped_entry_status;
 }

@@ -24,8 +24,10 @@ Status MakeOwnerError(const Location& location, std::string_view path) {
 uint64_t HashPath(std::string_view path) { return std::hash<std::string_view>()(path); }
 
 uint64_t HashAttributes(uint64_t size, std::optional<int64_t> mtime_ns,
-                        const std::vector<Location>& locations) {
-  uint64_t hash = absl::HashOf(size, mtime_ns.value_or(0));
+                        const std::vector<Location>& locations, std::string_view attribute_block) {
+  AttributeFields fields = AttributeFields::ParseValid(attribute_block);
+  fields.flags &= ~AttributeFields::kShared;  // A later clone marks the file.
+  uint64_t hash = absl::HashOf(size, mtime_ns.value_or(0), fields.Encode());
   for (const Location& location : locations)
     hash = absl::HashOf(hash, location.server, location.object);
   return hash;
@@ -124,7 +126,7 @@ void RestoredLocations::ObservePath(std::string_view path, const Entry& entry) {
   const uint64_t path_hash = HashPath(path);
   if (std::ranges::binary_search(path_hashes_, path_hash)) {
     observed_attribute_hashes_[path_hash] =
-        HashAttributes(entry.size, entry.mtime_ns, entry.locations);
+        HashAttributes(entry.size, entry.mtime_ns, entry.locations, entry.attribute_block);
   }
 }
 
@@ -166,7 +168,8 @@ Result<bool> RestoredLocations::IsMissing(const EntryRecord& record) const {
   }
   const auto observed = observed_attribute_hashes_.find(path_hash);
   if (observed == observed_attribute_hashes_.end()) return true;
-  if (observed->second == HashAttributes(record.size, record.mtime_ns, record.locations))
+  if (observed->second ==
+      HashAttributes(record.size, record.mtime_ns, record.locations, record.attribute_block))
     return false;
   return Status(ErrorCode::kExists,
                 fmt::format("{} already exists with other attributes", QuoteText(record.path)));

@@ -29,10 +29,10 @@ bool HasOutputFileSize(off_t size_bytes) {
 
 constexpr std::string_view kRecordEnd = "}\n";
 
-void AppendContinuedLine(std::string_view line, std::string& output) {
+void AppendLine(std::string_view line, std::string_view record_end, std::string& output) {
   if (line.empty()) return;
   line.remove_suffix(kRecordEnd.size());
-  output.append(line).append(kContinuedRecordEnd).push_back('\n');
+  output.append(line).append(record_end).push_back('\n');
 }
 
 }  // namespace
@@ -53,7 +53,7 @@ Status ExportWriter::WriteLines(std::string_view lines) {
     RIDGEWAY_CHECK(line.ends_with(kRecordEnd));
     lines.remove_prefix(line.size());
     const bool is_greatest = line > withheld_line_;
-    AppendContinuedLine(is_greatest ? withheld_line_ : line, text);
+    AppendLine(is_greatest ? withheld_line_ : line, kContinuedRecordEnd, text);
     if (is_greatest) withheld_line_ = line;
   }
   return WriteText(text);
@@ -74,7 +74,9 @@ Status ExportWriter::WriteText(std::string_view text) {
 }
 
 Status ExportWriter::Finish(std::string_view root_path, const Status& result) {
-  const Status write_status = WriteText(withheld_line_);
+  std::string last_line;
+  AppendLine(withheld_line_, result.ok() ? kFinalRecordEnd : kContinuedRecordEnd, last_line);
+  const Status write_status = WriteText(last_line);
   if (!write_status.ok()) return result.ok() ? write_status : result;
   if (has_only_opening_brace_ && HasOutputFileSize(1) &&
       (ftruncate(STDOUT_FILENO, 0) != 0 || std::fseek(stdout, 0, SEEK_SET) != 0)) {

@@ -16,13 +16,6 @@ bool IsMissing(const Status& status) {
   return status.code() == ErrorCode::kNotFound || status.code() == ErrorCode::kNotDirectory;
 }
 
-Result<bool> HasTreeInTrash(Client& client, std::string_view path) {
-  RIDGEWAY_ASSIGN_OR_RETURN(trees, client.ListTrash());
-  return std::ranges::any_of(trees, [&](const TrashedTree& tree) {
-    return HasPathPrefix(path, tree.path) || HasPathPrefix(tree.path, path);
-  });
-}
-
 bool NeedsOnlyTotals(const pb::ScanFilter& filter) {
   return filter.has_sum_depth() && filter.sum_depth() == 0;
 }
@@ -35,35 +28,62 @@ Result<std::optional<SmallTree>> ReadRootPage(Client& client, const std::string&
     tree.entries.push_back({path, root});
     return std::optional(std::move(tree));
   }
-  const WalkFilter walk_filter = NeedsOnlyTotals(filter) ? WalkFilter::kTotalsOnly
-                                 : filter.has_server()   ? WalkFilter::kFilesOnServer
-                                                         : WalkFilter::kAllEntries;
+  const WalkFilter walk_filter =
+      NeedsOnlyTotals(filter) ? WalkFilter::kTotalsOnly : WalkFilter::kAllEntries;
   return client.driver().Await<Result<std::optional<SmallTree>>>(
       [&](AsyncClient& async_client, const auto& done) {
         ReadSmallTree(async_client.core(), path, walk_filter, filter.server(), done);
       });
 }
 
-// Returns nothing if the scan needs a cut. A tree can enter or leave the trash during the read, so
-// the trash is listed before and after it.
+// A read of a tree does not return the entry of its root. Lookups before and after it stand in.
+Result<bool> IsRootUnchanged(Client& client, const std::string& path, const Result<Entry>& root) {
+  const Result<Entry> current = client.Lookup(path);
+  if (IsMissing(current.status())) return false;
+  RIDGEWAY_RETURN_IF_ERROR(current.status());
+  return root.ok() && *current == *root;
+}
+
+// Returns nothing if the scan needs a cut. Only a cut shows a tree and the trash at one moment.
 Result<std::optional<SmallTree>> TryReadSmallTree(Client& client, const std::string& path,
                                                   const Result<Entry>& root,
-                                                  const pb::ScanFilter& filter) {
-  const auto needs_trash = [&] {
-    return filter.has_server() ? HasTreeInTrash(client, path) : Result(false);
-  };
-  RIDGEWAY_ASSIGN_OR_RETURN(had_trash, needs_trash());
-  if (had_trash) return std::optional<SmallTree>();
+                                                  const pb::ScanFilter& filter, bool visits_root) {
+  if (filter.has_server()) return std::optional<SmallTree>();
   RIDGEWAY_RETURN_IF_ERROR(root.status());
   RIDGEWAY_ASSIGN_OR_RETURN(tree, ReadRootPage(client, path, *root, filter));
-  RIDGEWAY_ASSIGN_OR_RETURN(has_trash, tree ? needs_trash() : Result(false));
-  return has_trash ? std::nullopt : std::move(tree);
+  if (!tree || !visits_root || !root->is_directory()) return std::move(tree);
+  RIDGEWAY_ASSIGN_OR_RETURN(is_unchanged, IsRootUnchanged(client, path, root));
+  if (!is_unchanged) return std::optional<SmallTree>();
+  tree->entries.insert(tree->entries.begin(), {path, *root});
+  return std::move(tree);
+}
+
+// Visits the root directory, unless the cut has all shards and thus its entry.
+Result<std::unique_ptr<ClusterCut>> BeginCutWithRoot(Session& session, const std::string& path,
+                                                     const SubtreeVisitor& visitor) {
+  constexpr int kMaxAttemptCount = 20;
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    const Result<Entry> root = client->Lookup(path);
+    RIDGEWAY_ASSIGN_OR_RETURN(cut,
+                              ClusterCut::BeginSubtree(session, path, /*includes_trash=*/false));
+    if (cut->pinned().shards.entry_shard() == 0) return std::move(cut);
+    RIDGEWAY_ASSIGN_OR_RETURN(is_unchanged, IsRootUnchanged(*client, path, root));
+    if (!is_unchanged) continue;
+    visitor.visit_entry(GetParentPath(path), GetBaseName(path), *root);
+    return std::move(cut);
+  }
+  return Status(ErrorCode::kUnavailable,
+                fmt::format("{} was replaced or updated during each of {} attempts to scan it",
+                            QuoteText(path), kMaxAttemptCount));
 }
 
 // Returns false if the cut has no entry at `path`.
 Result<bool> ScanCut(Session& session, const std::string& path, const pb::ScanFilter& filter,
-                     const SubtreeVisitor& visitor) {
-  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::BeginSubtree(session, path, filter.has_server()));
+                     const SubtreeVisitor& visitor, bool visits_root) {
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      cut, visits_root ? BeginCutWithRoot(session, path, visitor)
+                       : ClusterCut::BeginSubtree(session, path, filter.has_server()));
   CutWalker walker(*cut, filter);
   walker.StartSubtree(/*includes_trash=*/filter.has_server());
   bool has_root = IsRootPath(path) || cut->pinned().shards.entry_shard() != 0;
@@ -76,7 +96,7 @@ Result<bool> ScanCut(Session& session, const std::string& path, const pb::ScanFi
   const auto visit_root = [&](std::string_view directory, std::string_view name,
                               const Entry& entry) {
     has_root = true;
-    return entry.is_directory() ? Status() : visit_entry(directory, name, entry);
+    return entry.is_directory() && !visits_root ? Status() : visit_entry(directory, name, entry);
   };
   const auto visit_totals = [&](std::string_view directory, const WalkTotals& totals) {
     has_root = true;
@@ -103,9 +123,12 @@ Status ScanSubtree(Session& session, const std::string& path, const pb::ScanFilt
   const Result<Entry> root = client->Lookup(path);
   if (!IsMissing(root.status())) RIDGEWAY_RETURN_IF_ERROR(root.status());
   if (root.ok()) RIDGEWAY_RETURN_IF_ERROR(visitor.finish_page());
-  RIDGEWAY_ASSIGN_OR_RETURN(tree, TryReadSmallTree(*client, canonical_path, root, filter));
+  const bool visits_root = visitor.includes_root_directory && !IsRootPath(canonical_path);
+  RIDGEWAY_ASSIGN_OR_RETURN(tree,
+                            TryReadSmallTree(*client, canonical_path, root, filter, visits_root));
   if (!tree) {
-    RIDGEWAY_ASSIGN_OR_RETURN(has_root, ScanCut(session, canonical_path, filter, visitor));
+    RIDGEWAY_ASSIGN_OR_RETURN(has_root,
+                              ScanCut(session, canonical_path, filter, visitor, visits_root));
     if (has_root) return Status();
     RIDGEWAY_RETURN_IF_ERROR(root.status());
     return Status(ErrorCode::kNotFound,

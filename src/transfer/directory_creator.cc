@@ -96,9 +96,12 @@ void DirectoryCreator::FinishCall() {
 void DirectoryCreator::UpdateDirectory(const EntryRecord& record, const Entry& entry) {
   const bool has_attributes = HasAttributesOf(entry, record, options_.removes_absent_attributes);
   if (has_attributes && record.mtime_ns.value_or(entry.mtime_ns) == entry.mtime_ns) return;
-  if (IsRootPath(record.path) ||
-      (!options_.update && (has_attributes || !entry.attribute_block.empty()))) {
+  if (IsRootPath(record.path) || (!options_.update && has_attributes))
     return tracker_.AddUnchangedDirectory(record);
+  if (!options_.update && !entry.attribute_block.empty()) {
+    return tracker_.AddRecordFailure(
+        record, Status(ErrorCode::kExists,
+                       QuoteText(record.path) + " already exists with other attributes"));
   }
   ++pending_call_count_;
   client_->Update(

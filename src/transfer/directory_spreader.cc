@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/path.h"
 #include "client/control.h"
@@ -43,6 +44,19 @@ std::optional<std::string> FindFanOutDirectory(const std::vector<EntryRecord>& r
 void DirectorySpreader::SpreadDirectory(const std::vector<EntryRecord>& records) {
   if (!is_enabled_) return;
   if (const std::optional<std::string> path = FindFanOutDirectory(records)) SplitIfSmall(*path);
+}
+
+void DirectorySpreader::SpreadParentDirectories(const std::vector<std::string>& paths) {
+  constexpr size_t kMinChildCount = 128;
+  std::set<std::string_view> counted_paths;
+  std::map<std::string_view, size_t> child_counts;
+  for (std::string_view path : paths) {
+    for (; !IsRootPath(path) && counted_paths.insert(path).second; path = GetParentPath(path))
+      ++child_counts[GetParentPath(path)];
+  }
+  for (const auto& [path, count] : child_counts) {
+    if (count >= kMinChildCount) SplitIfSmall(std::string(path));
+  }
 }
 
 void DirectorySpreader::SplitIfSmall(const std::string& path) {

@@ -28,10 +28,13 @@ class DirectorySpreader {
   // The directories of `records` must exist.
   void SpreadDirectory(const std::vector<EntryRecord>& records);
 
-  // `path` must exist.
-  void SplitIfSmall(const std::string& path);
+  // For existing directories that will each add a partition to their shard, as with a quota or a
+  // seal. Divides the directories that lead to many. The balancer has already divided the large
+  // ones.
+  void SpreadParentDirectories(const std::vector<std::string>& paths);
 
  private:
+  void SplitIfSmall(const std::string& path);
   uint32_t ChooseFragmentCount();
   bool IsSmall(const std::string& path);
 

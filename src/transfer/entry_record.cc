@@ -272,6 +272,7 @@ Result<EntryRecord> RecordBuilder::Build(const ParseOptions& options) && {
     return MakeArgumentError("if_version needs --update");
   record_.has_empty_version = options.is_update && !record_.if_version &&
                               declared_fields_.Contains(RecordField::kIfVersion);
+  record_.has_type = options.is_update && HasField(RecordField::kType);
   record_.keeps_size = options.is_update && !HasField(RecordField::kSize);
   record_.keeps_locations =
       options.is_update && !HasField(RecordField::kLocations) && !HasField(RecordField::kServer);

@@ -24,6 +24,7 @@ struct EntryRecord {
   std::string attribute_block;  // As in a request. That of a backup may also have a seal.
 
   // Set only with ParseOptions::is_update.
+  bool has_type = false;
   bool keeps_size = false;
   bool keeps_locations = false;
   std::optional<uint64_t> if_version;
@@ -85,6 +86,8 @@ inline constexpr std::string_view kIncompleteExportType = "incomplete";
 // An export writes this instead of the closing brace of each record but its last. JSON parsers
 // ignore the tab, so the evidence of a complete export needs no field and no further line.
 inline constexpr std::string_view kContinuedRecordEnd = "\t}";
+// And this in its last record. Earlier releases wrote only the brace there.
+inline constexpr std::string_view kFinalRecordEnd = "\t }";
 
 // Returns true if `entry` has each attribute of `record`, and with `is_exact` no other.
 bool HasAttributesOf(const Entry& entry, const EntryRecord& record, bool is_exact);

@@ -5,7 +5,8 @@
 #include "base/path.h"
 #include "client/blocking_driver.h"
 #include "client/client_core.h"
-#include "transfer/input_index.h"
+#include "namespace/garbage_queue.h"
+#include "transfer/location_states.h"
 #include "transfer/rounded_ids.h"
 
 namespace ridgeway {
@@ -17,13 +18,18 @@ bool RemovesAbsentAttributes(const EntryRecord& record, const ImportOptions& opt
          (!record.keeps_locations || GetEntryKind(record) == EntryKind::kSymlink);
 }
 
+// A line without a type, a link target and locations may describe either a file or a link.
+bool HasOtherKind(const EntryRecord& record, const Entry& entry) {
+  const bool may_be_link = record.keeps_locations && !record.has_type;
+  return GetEntryKind(record) != GetEntryKind(entry) && !(entry.is_symlink() && may_be_link);
+}
+
 Status CheckIdentical(const EntryRecord& record, const Entry& entry, const ImportOptions& options) {
   std::string difference;
   if (entry.is_directory()) {
     difference = "as a directory";
-  } else if (entry.is_symlink() && !record.keeps_locations &&
-             GetEntryKind(record) != EntryKind::kSymlink) {
-    difference = "as a symbolic link";
+  } else if (HasOtherKind(record, entry)) {
+    difference = entry.is_symlink() ? "as a symbolic link" : "as a regular file";
   } else if (!record.keeps_size && entry.size != record.size) {
     difference = fmt::format("with size {} instead of {}", entry.size, record.size);
   } else if (!record.keeps_locations && entry.locations != record.locations) {
@@ -35,7 +41,7 @@ Status CheckIdentical(const EntryRecord& record, const Entry& entry, const Impor
   } else {
     return Status();
   }
-  if (record.if_version) {
+  if (record.if_version.value_or(entry.version) != entry.version) {
     return Status(ErrorCode::kVersionMismatch,
                   fmt::format("{} has version {} instead of {}", QuoteText(record.path),
                               entry.version, *record.if_version));
@@ -53,6 +59,10 @@ std::vector<Result<Entry>> LookUpFiles(Client& client,
   return client.LookupMany(std::move(paths));
 }
 
+void MarkLocationsWritten(const EntryRecord& record, const ImportOptions& options) {
+  if (options.locations != nullptr) options.locations->MarkWritten(record.locations);
+}
+
 void VerifyExistingFiles(Client& client, std::span<const EntryRecord* const> records,
                          const ImportOptions& options, ImportTracker& tracker) {
   const std::vector<Result<Entry>> entries = LookUpFiles(client, records);
@@ -61,6 +71,7 @@ void VerifyExistingFiles(Client& client, std::span<const EntryRecord* const> rec
                               ? CheckIdentical(*records[index], *entries[index], options)
                               : entries[index].status();
     if (status.ok()) {
+      MarkLocationsWritten(*records[index], options);
       ++tracker.existing_file_count;
     } else {
       tracker.AddRecordFailure(*records[index], status);
@@ -115,8 +126,9 @@ void CreateFiles(Client& client, std::span<const EntryRecord* const> records,
   std::vector<const EntryRecord*> existing_records;
   uint64_t created_count = 0;
   for (size_t index = 0; index < records.size(); ++index) {
-    options.on_create_result(*records[index], results[index].code());
+    options.on_write_result(*records[index], results[index].code());
     if (results[index].ok()) {
+      MarkLocationsWritten(*records[index], options);
       ++created_count;
     } else if (results[index].code() == ErrorCode::kExists) {
       existing_records.push_back(records[index]);
@@ -134,10 +146,8 @@ UpdateOptions PlanUpdate(const EntryRecord& record, const Entry& entry,
   if (!record.keeps_size) update.size = record.size;
   if (!record.keeps_locations) {
     update.locations = record.locations;
-    update.kept_locations = options.input->FindLocations(entry.locations);
-    std::erase_if(update.kept_locations, [&](const Location& location) {
-      return std::ranges::count(record.locations, location) > 0;
-    });
+    update.kept_locations = options.locations->input().FindLocations(
+        SubtractLocations(entry.locations, record.locations));
   }
   const bool is_exact = RemovesAbsentAttributes(record, options);
   if (!HasAttributesOf(entry, record, is_exact)) {
@@ -153,12 +163,58 @@ UpdateOptions PlanUpdate(const EntryRecord& record, const Entry& entry,
   return update;
 }
 
+struct PlannedUpdate {
+  const EntryRecord* record = nullptr;
+  UpdateOptions options;
+  std::vector<Location> added_locations;
+};
+
+// The renewal of a fence can find further hazards, so each attempt checks the added locations.
+BatchResults SendUpdates(Client& client, std::span<const PlannedUpdate> updates,
+                         const ImportOptions& options) {
+  return WriteUnderFence(client, options, updates.size(), [&](std::span<const size_t> indexes) {
+    BatchResults results(indexes.size(), Status(ErrorCode::kInvalidArgument));
+    std::vector<size_t> sent_offsets;
+    std::vector<FileUpdate> requests;
+    for (size_t offset = 0; offset < indexes.size(); ++offset) {
+      const PlannedUpdate& update = updates[indexes[offset]];
+      if (Status status = options.locations->CheckAddedLocations(update.added_locations);
+          !status.ok()) {
+        results[offset] = std::move(status);
+        continue;
+      }
+      sent_offsets.push_back(offset);
+      requests.push_back({update.record->path, update.options});
+    }
+    BatchResults replies = client.UpdateMany(std::move(requests));
+    for (size_t index = 0; index < replies.size(); ++index)
+      results[sent_offsets[index]] = std::move(replies[index]);
+    return results;
+  });
+}
+
+// Fails unless an update can make `entry` equal to `record`, from which it has `difference`.
+Status CheckIsUpdatable(const EntryRecord& record, const Entry& entry, const Status& difference,
+                        const LocationStates& locations) {
+  if (HasOtherKind(record, entry) || record.if_version.value_or(entry.version) != entry.version)
+    return difference;
+  return locations.CheckAddedLocations(SubtractLocations(record.locations, entry.locations));
+}
+
+bool CanReleaseLocations(const EntryRecord& record, const Entry& entry,
+                         const LocationStates& locations) {
+  return record.keeps_locations ||
+         std::ranges::all_of(SubtractLocations(entry.locations, record.locations),
+                             [&](const Location& item) { return locations.CanRelease(item); });
+}
+
 // A record with a version never creates a file, which would undo a concurrent delete.
-void UpdateFiles(Client& client, std::span<const EntryRecord* const> records,
-                 const ImportOptions& options, ImportTracker& tracker) {
+std::vector<const EntryRecord*> UpdateFiles(Client& client,
+                                            std::span<const EntryRecord* const> records,
+                                            const ImportOptions& options, ImportTracker& tracker) {
   std::vector<const EntryRecord*> missing_records;
-  std::vector<const EntryRecord*> updated_records;
-  std::vector<FileUpdate> updates;
+  std::vector<const EntryRecord*> deferred_records;
+  std::vector<PlannedUpdate> updates;
   const std::vector<Result<Entry>> entries = LookUpFiles(client, records);
   for (size_t index = 0; index < records.size(); ++index) {
     const EntryRecord& record = *records[index];
@@ -171,26 +227,29 @@ void UpdateFiles(Client& client, std::span<const EntryRecord* const> records,
     if (status.ok() ? record.has_empty_version
                     : status.code() == ErrorCode::kNotFound && !record.if_version) {
       missing_records.push_back(&record);
-    } else if (!status.ok()) {
+      continue;
+    }
+    const Status difference = status.ok() ? CheckIdentical(record, *entry, options) : Status();
+    if (!difference.ok()) status = CheckIsUpdatable(record, *entry, difference, *options.locations);
+    if (!status.ok()) {
       tracker.AddRecordFailure(record, status);
-    } else if (CheckIdentical(record, *entry, options).ok()) {
+    } else if (difference.ok()) {
+      MarkLocationsWritten(record, options);
       ++tracker.existing_file_count;
+    } else if (!CanReleaseLocations(record, *entry, *options.locations)) {
+      deferred_records.push_back(&record);
     } else {
-      updated_records.push_back(&record);
-      updates.push_back({record.path, PlanUpdate(record, *entry, options)});
+      updates.push_back({&record, PlanUpdate(record, *entry, options),
+                         SubtractLocations(record.locations, entry->locations)});
     }
   }
-  const auto update_files = [&](std::span<const size_t> indexes) {
-    std::vector<FileUpdate> selected_updates;
-    selected_updates.reserve(indexes.size());
-    for (const size_t index : indexes) selected_updates.push_back(updates[index]);
-    return client.UpdateMany(std::move(selected_updates));
-  };
-  const BatchResults results = WriteUnderFence(client, options, updates.size(), update_files);
+  const BatchResults results = SendUpdates(client, updates, options);
   std::vector<const EntryRecord*> changed_records;  // Perhaps by another run of this import.
   for (size_t index = 0; index < results.size(); ++index) {
-    const EntryRecord& record = *updated_records[index];
+    const EntryRecord& record = *updates[index].record;
+    options.on_write_result(record, results[index].code());
     if (results[index].ok()) {
+      MarkLocationsWritten(record, options);
       ++tracker.updated_file_count;
     } else if (results[index].code() == ErrorCode::kNotFound && !record.if_version) {
       missing_records.push_back(&record);
@@ -202,13 +261,17 @@ void UpdateFiles(Client& client, std::span<const EntryRecord* const> records,
   }
   if (!missing_records.empty()) CreateFiles(client, missing_records, options, tracker);
   if (!changed_records.empty()) VerifyExistingFiles(client, changed_records, options, tracker);
+  return deferred_records;
 }
 
 }  // namespace
 
-void ImportFiles(Client& client, std::span<const EntryRecord* const> records,
-                 const ImportOptions& options, ImportTracker& tracker) {
-  (options.update ? UpdateFiles : CreateFiles)(client, records, options, tracker);
+std::vector<const EntryRecord*> ImportFiles(Client& client,
+                                            std::span<const EntryRecord* const> records,
+                                            const ImportOptions& options, ImportTracker& tracker) {
+  if (options.update) return UpdateFiles(client, records, options, tracker);
+  CreateFiles(client, records, options, tracker);
+  return {};
 }
 
 }  // namespace ridgeway

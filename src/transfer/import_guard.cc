@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "protocol/garbage_messages.h"
+#include "transfer/location_states.h"
 
 namespace ridgeway {
 namespace {
@@ -15,12 +16,13 @@ namespace {
 constexpr uint32_t kRestrictedRequestFeatureVersion = 7;
 
 // An acknowledgement moves a location from the first list to the second, so none is missed.
-Status CheckNoLocationWasDelivered(Session& session, const InputIndex& input,
+Status CheckNoLocationWasDelivered(Session& session, LocationStates& locations,
                                    std::string_view outcome) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
   std::optional<Location> delivered;
   const auto check_location = [&](const Location& location) {
-    if (!delivered && input.HasLocation(location)) delivered = location;
+    if (locations.AddHazard(location, LocationHazard::kDelivered) && !delivered)
+      delivered = location;
   };
   for (const pb::GarbageReply& queue : queues) {
     if (queue.header().deliverable_end() == 0) continue;
@@ -80,21 +82,19 @@ Status RunUnderGarbageGuard(Session& session, const InputIndex& input,
   if (!mirror_path && !input.has_shared_files()) guard.AcceptUnmarkedCopies();
   const auto check_deliveries = [&](std::string_view outcome) {
     if (guard_options.accepts_freed_data) return Status();
-    return CheckNoLocationWasDelivered(session, input, outcome);
+    return CheckNoLocationWasDelivered(session, *options.locations, outcome);
   };
   guard.SetLapseCheck([&] { return check_deliveries("the import has stopped"); });
   options.acquire_fence = std::bind_front(&RestoreGuard::AcquireFence, &guard);
-  options.on_create_result = [&](const EntryRecord&, ErrorCode code) {
+  options.on_write_result = [&](const EntryRecord&, ErrorCode code) {
     if (code == ErrorCode::kOutcomeUnknown) guard.RecordUnknownOutcome();
   };
-  bool has_started = false;
   const auto is_in_input = [&](const Location& location) { return input.HasLocation(location); };
   const auto is_written = [&](const Location& location) {
-    return has_started && input.HasLocation(location);
+    return options.locations->IsWritten(location);
   };
   const auto check_and_write = [&] {
     RIDGEWAY_RETURN_IF_ERROR(check_deliveries("nothing was imported"));
-    has_started = true;
     return write_entries(options);
   };
   // A repetition takes the suspension over, and a concurrent import of another input does not.

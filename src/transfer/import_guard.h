@@ -25,11 +25,11 @@ enum class GuardKind : uint8_t {
 // Does not need every shard.
 Result<GuardKind> ChooseGarbageGuard(Session& session);
 
-// Suspends the delivery, and fails if a shard knows that it has delivered a location of `input`.
-// Otherwise calls `write_entries` with `options` and the guard's hooks, and then removes the
-// locations of `input` from the queue. Repeats the first check if the suspension lapses. Marks
-// each owner of a location of `input` that a shared file has. Only for a mirror, or an input with
-// shared files, are other copies an error.
+// Suspends the delivery. Each location of `input` that a shard is known to have delivered is a
+// hazard in `options.locations`. Unless that forbids the import, calls `write_entries` with
+// `options` and the guard's hooks, and then removes the written locations from the queue. Repeats
+// the first check if the suspension lapses. Marks each owner of a location of `input` that a shared
+// file has. Only for a mirror, or an input with shared files, are other copies an error.
 Status RunUnderGarbageGuard(Session& session, const InputIndex& input,
                             const ImportGuardOptions& guard_options, ImportOptions options,
                             absl::FunctionRef<Status(const ImportOptions&)> write_entries);

@@ -37,6 +37,7 @@ class ImportSource final : public RecordSource {
 
   bool has_format() const { return reader_.has_format(); }
   bool IsTruncatedExport() const { return reader_.IsTruncatedExport(); }
+  bool IsCompleteExport() const { return reader_.IsCompleteExport(); }
 
   // 0 unless the input is a regular file.
   uint64_t size_bytes() const override { return size_bytes_; }

@@ -38,6 +38,10 @@ void ImportTracker::AddRecordFailure(const EntryRecord& record, const Status& er
              AddContext(fmt::format("line {}", record.line_number), error));
 }
 
+void ImportTracker::AddImportFailure(const Status& status) {
+  if (!status.ok()) AddFailure(UINT64_MAX, /*line_count=*/std::nullopt, status);
+}
+
 void ImportTracker::AddUnchangedDirectory(const EntryRecord& record) {
   const std::lock_guard lock(mutex_);
   if (unapplied_time_count_++ == 0) first_unapplied_time_path_ = record.path;
@@ -47,7 +51,7 @@ void ImportTracker::PrintWarnings() const {
   if (unapplied_time_count_ == 0) return;
   PrintMessage(
       fmt::format("warning: mtime_ns was not applied to {} directories that already existed, such "
-                  "as {}; nor were any other attributes",
+                  "as {}",
                   unapplied_time_count_, QuoteExcerpt(first_unapplied_time_path_)));
 }
 

@@ -24,7 +24,10 @@ class ImportTracker {
   // `error` is the cluster's answer for `record`.
   void AddRecordFailure(const EntryRecord& record, const Status& error);
 
-  // The directory of `record` exists with another time or other attributes, and keeps them.
+  // Stops the import unless `status`, which belongs to no line, is ok.
+  void AddImportFailure(const Status& status);
+
+  // The directory of `record` exists with another time, or is the root, and stays unchanged.
   void AddUnchangedDirectory(const EntryRecord& record);
 
   // If true, the cluster accepts no writes or the command is interrupted: discard the lines that

@@ -6,6 +6,7 @@
 #include "ridgeway/client.h"
 #include "transfer/batch_limiter.h"
 #include "transfer/bounded_queue.h"
+#include "transfer/deferred_updates.h"
 #include "transfer/directory_creator.h"
 #include "transfer/directory_spreader.h"
 #include "transfer/file_importer.h"
@@ -84,14 +85,16 @@ void RunDirectoryStage(DirectoryCreator& creator, DirectorySpreader& spreader,
 }
 
 void RunFileStage(Client& client, const ImportOptions& options, BoundedQueue<Batch>& batches,
-                  BatchLimiter& limiter, ImportTracker& tracker, ProgressBar& progress) {
+                  BatchLimiter& limiter, ImportTracker& tracker, ProgressBar& progress,
+                  std::vector<EntryRecord>& deferred_records) {
   for (bool has_batch = true; has_batch;) {
     limiter.StartBatch();  // Before Pop, so that the batches start in the order of their lines.
     const std::optional<Batch> batch = batches.Pop();
     has_batch = batch.has_value();
     const auto started_at = GetEnvironment().Now();
     if (has_batch && !tracker.should_abort()) {
-      ImportFiles(client, batch->files, options, tracker);
+      for (const EntryRecord* record : ImportFiles(client, batch->files, options, tracker))
+        deferred_records.push_back(*record);
       progress.AddEntries(batch->files.size());
     }
     limiter.FinishBatch(GetEnvironment().Now() - started_at);
@@ -119,11 +122,20 @@ Result<ImportSummary> ImportEntries(const ClientConfig& config, RecordSource& so
   std::vector<std::function<void()>> stages = {
       [&] { RunParserStage(source, options, chunks, tracker); },
       [&] { RunDirectoryStage(*creator, spreader, chunks, batches, progress); }};
-  for (const auto& client : clients) {
-    stages.emplace_back(
-        [&] { RunFileStage(*client, options, batches, limiter, tracker, progress); });
+  std::vector<std::vector<EntryRecord>> deferred_by_client(clients.size());
+  for (size_t index = 0; index < clients.size(); ++index) {
+    stages.emplace_back([&, index] {
+      RunFileStage(*clients[index], options, batches, limiter, tracker, progress,
+                   deferred_by_client[index]);
+    });
   }
   GetEnvironment().RunPipeline(stages);
+  if (options.update) {
+    std::vector<EntryRecord> deferred_records;
+    for (std::vector<EntryRecord>& records : deferred_by_client)
+      std::ranges::move(std::exchange(records, {}), std::back_inserter(deferred_records));
+    ImportDeferredUpdates(*admin_client, std::move(deferred_records), options, tracker);
+  }
   tracker.PrintWarnings();
   return ImportSummary{.status = tracker.GetStatus(),
                        .has_stopped_early = tracker.should_stop(),

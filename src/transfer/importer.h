@@ -13,16 +13,16 @@
 
 namespace ridgeway {
 
-class InputIndex;
+class LocationStates;
 
 struct ImportOptions {
   std::string progress_label = "import";
   // Each has a client of its own that creates files.
   size_t thread_count = std::clamp(CountCores() / 2, 2U, 8U);
-  bool keep_going = false;            // Report each failed line and continue.
-  bool update = false;                // Change the files that exist, instead of comparing them.
-  const InputIndex* input = nullptr;  // Required by `update`, which frees none of its locations.
-  bool removes_absent_attributes = false;  // With `update`.
+  bool keep_going = false;              // Report each failed line and continue.
+  bool update = false;                  // Change the files that exist, instead of comparing them.
+  LocationStates* locations = nullptr;  // Required by `update`, which frees none of them.
+  bool removes_absent_attributes = false;  // Without `update`, such attributes are a difference.
 
   // Returns the garbage fence for the next batch of writes, which may be empty. Its argument is
   // empty, or a fence with which writes have got version_mismatch; those are repeated if the result
@@ -34,9 +34,9 @@ struct ImportOptions {
   // May change each record before its import. Runs on one thread.
   std::function<void(EntryRecord&)> prepare_record = [](EntryRecord&) {};
 
-  // Gets the cluster's answer to the create of each file, on any thread.
-  std::function<void(const EntryRecord&, ErrorCode)> on_create_result = [](const EntryRecord&,
-                                                                           ErrorCode) {};
+  // Gets the cluster's answer to the create or update of each file, on any thread.
+  std::function<void(const EntryRecord&, ErrorCode)> on_write_result = [](const EntryRecord&,
+                                                                          ErrorCode) {};
 };
 
 struct ImportSummary {
@@ -52,7 +52,8 @@ struct ImportSummary {
 
 // Creates the entries of `source` and their parents. A file that exists with the record's
 // attributes is a success, so an interrupted import resumes when it is run again. After a bad line,
-// all lines before it have been imported, and possibly some after it.
+// all lines before it have been imported, and possibly some after it. The exception is an update
+// that LocationStates::CanRelease forbids.
 Result<ImportSummary> ImportEntries(const ClientConfig& config, RecordSource& source,
                                     const ImportOptions& options);
 

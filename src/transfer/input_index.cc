@@ -34,6 +34,12 @@ EntryKind GetEntryKind(const EntryRecord& record) {
              : EntryKind::kFile;
 }
 
+std::pair<size_t, size_t> FindLocationRange(const std::deque<Location>& locations,
+                                            const Location& location) {
+  const auto range = std::ranges::equal_range(locations, kSortKey(location), {}, kSortKey);
+  return {range.begin() - locations.begin(), range.size()};
+}
+
 InputIndex InputIndex::Build(RecordSource& source, std::optional<std::string_view> root_path) {
   InputIndex index;
   ProgressBar progress("read", source.size_bytes());
@@ -47,15 +53,34 @@ InputIndex InputIndex::Build(RecordSource& source, std::optional<std::string_vie
     ++index.record_count_;
     index.has_shared_files_ |=
         AttributeFields::ParseValid((*record)->attribute_block).Has(AttributeFields::kShared);
-    std::ranges::copy((*record)->locations, std::back_inserter(index.locations_));
-    if (!(*record)->locations.empty() && IsTrashPath((*record)->path))
-      index.trash_paths_.insert(ComputeDigest((*record)->path));
+    index.AddLocations(**record);
     if (root_path) index.AddPath(**record, *root_path);
     progress.AddEntries(1);
     progress.SetCompletedBytes(source.consumed_bytes());
   }
-  std::ranges::sort(index.locations_, {}, kSortKey);
+  for (auto* locations : {&index.locations_, &index.versioned_locations_, &index.first_locations_})
+    std::ranges::sort(*locations, {}, kSortKey);
   return index;
+}
+
+void InputIndex::AddLocations(const EntryRecord& record) {
+  if (record.locations.empty()) return;
+  std::ranges::copy(record.locations, std::back_inserter(locations_));
+  if (record.if_version)
+    std::ranges::copy(record.locations, std::back_inserter(versioned_locations_));
+  if (IsTrashPath(record.path)) {
+    trash_paths_.insert(ComputeDigest(record.path));
+    return;
+  }
+  if (IsRootPath(record.path)) return;
+  const std::string_view parent = GetParentPath(record.path);
+  if (!common_directory_) common_directory_ = parent;
+  while (!HasPathPrefix(parent, *common_directory_))
+    common_directory_ = std::string(GetParentPath(*common_directory_));
+}
+
+std::string_view InputIndex::common_directory() const {
+  return common_directory_ ? std::string_view(*common_directory_) : "/";
 }
 
 InputIndex::PathDigest InputIndex::ComputeDigest(std::string_view path) {
@@ -63,6 +88,8 @@ InputIndex::PathDigest InputIndex::ComputeDigest(std::string_view path) {
 }
 
 void InputIndex::AddPath(const EntryRecord& record, std::string_view root_path) {
+  if (!record.locations.empty() && HasPathPrefix(record.path, root_path))
+    first_locations_.push_back(record.locations.front());
   EntryKind kind = GetEntryKind(record);
   for (std::string_view path = record.path; HasPathPrefix(path, root_path);
        path = GetParentPath(path), kind = EntryKind::kDirectory) {
@@ -78,6 +105,17 @@ void InputIndex::AddPath(const EntryRecord& record, std::string_view root_path) 
 bool InputIndex::HasLocation(const Location& location) const {
   if (IsBugInjected("mirror_frees_renamed_file")) return false;
   return std::ranges::binary_search(locations_, kSortKey(location), {}, kSortKey);
+}
+
+bool InputIndex::HasLocationWithoutVersion(const Location& location) const {
+  return FindLocationRange(locations_, location).second >
+         FindLocationRange(versioned_locations_, location).second;
+}
+
+std::optional<size_t> InputIndex::FindLocationIndex(const Location& location) const {
+  const auto position = std::ranges::lower_bound(locations_, kSortKey(location), {}, kSortKey);
+  if (position == locations_.end() || *position != location) return std::nullopt;
+  return position - locations_.begin();
 }
 
 uint64_t InputIndex::HashLocations() const {

@@ -20,8 +20,12 @@ enum class EntryKind : uint8_t { kFile, kDirectory, kSymlink };
 EntryKind GetEntryKind(const Entry& entry);
 EntryKind GetEntryKind(const EntryRecord& record);
 
+// Returns the first index of `location` in a list that InputIndex has sorted, and its count there.
+std::pair<size_t, size_t> FindLocationRange(const std::deque<Location>& locations,
+                                            const Location& location);
+
 // What the whole input of an import has, from a pass before its first write. It takes 16 bytes for
-// each location, and 20 to 40 for each indexed path.
+// each location, twice that in a line with a version, and 40 to 60 for each indexed path.
 class InputIndex {
  public:
   // Reads `source` to its end, and skips its bad lines. Indexes the paths at and below `root_path`,
@@ -39,6 +43,12 @@ class InputIndex {
   // Sorted, with repetitions.
   const std::deque<Location>& locations() const { return locations_; }
 
+  // Sorted likewise. The first location of each record with an indexed path.
+  const std::deque<Location>& first_locations() const { return first_locations_; }
+
+  // The deepest directory above all live files with locations.
+  std::string_view common_directory() const;
+
   // True if a record with locations has the path `path`, which is in the trash.
   bool UpdatesTrashedFile(std::string_view path) const {
     return trash_paths_.contains(ComputeDigest(path));
@@ -48,6 +58,10 @@ class InputIndex {
   uint64_t HashLocations() const;
 
   bool HasLocation(const Location& location) const;
+  bool HasLocationWithoutVersion(const Location& location) const;
+
+  // Returns the first index of `location` in locations().
+  std::optional<size_t> FindLocationIndex(const Location& location) const;
 
   // Returns a LocationFilter with all locations.
   std::string MakeLocationFilter() const;
@@ -62,6 +76,7 @@ class InputIndex {
   using PathDigest = std::array<uint8_t, 16>;
 
   static PathDigest ComputeDigest(std::string_view path);
+  void AddLocations(const EntryRecord& record);
   void AddPath(const EntryRecord& record, std::string_view root_path);
 
   Status status_;
@@ -69,6 +84,9 @@ class InputIndex {
   bool has_shared_files_ = false;
   absl::flat_hash_set<PathDigest> trash_paths_;
   std::deque<Location> locations_;  // Sorted. A vector would need more memory while it grows.
+  std::deque<Location> versioned_locations_;  // Sorted. Of the records with a version.
+  std::deque<Location> first_locations_;
+  std::optional<std::string> common_directory_;
   absl::flat_hash_map<PathDigest, EntryKind> kinds_;
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <string>
 
 #include "ridgeway/client.h"
@@ -9,20 +11,25 @@
 // paths below the canonical `root_path`, and no bad line.
 namespace ridgeway {
 
-// Returns the entries below `root_path` whose kind differs from the input's. Fails if the mirror
-// would remove more than `max_removal_count` entries, by default a small share of all. A file with
-// a location that the input has was renamed, and does not count.
-Result<std::vector<NamedEntry>> PlanMirror(Client& client, const std::string& root_path,
-                                           const InputIndex& input,
-                                           std::optional<uint64_t> max_removal_count);
+struct MirrorPlan {
+  std::vector<NamedEntry> conflicts;  // Their kind differs from the input's.
+  absl::flat_hash_map<uint64_t, uint64_t> obsolete_versions;  // Of all that it removes, by id.
+};
 
-// Gives each result of PlanMirror another name in its directory, which the input lacks. So nothing
+// Fails if the mirror would remove any entry below `root_path` without `is_proven_complete`, or
+// more than `max_removal_count`, by default a small share of all. Each line exempts one file with
+// its first location from this limit, as a renamed one, unless a shared file that stays has that.
+Result<MirrorPlan> PlanMirror(Client& client, const std::string& root_path, const InputIndex& input,
+                              bool is_proven_complete, std::optional<uint64_t> max_removal_count);
+
+// Gives each conflict of `plan` another name in its directory, which the input lacks. So nothing
 // is removed before the import has succeeded.
-Status RenameConflictingEntries(Client& client, const std::vector<NamedEntry>& conflicts);
+Status RenameConflictingEntries(Client& client, const MirrorPlan& plan);
 
-// Removes each entry below `root_path` that the input lacks, and adds it to `removed_count`. No
-// location that the input has becomes garbage. Stops at an entry that changes meanwhile.
+// Removes the obsolete entries of `plan`, and adds them to `removed_count`. No location that the
+// input has becomes garbage. Keeps each other entry below `root_path` that the input lacks, and
+// each file that has changed since the plan, and fails if there is one.
 Status RemoveObsoleteEntries(Client& client, const std::string& root_path, const InputIndex& input,
-                             uint64_t& removed_count);
+                             const MirrorPlan& plan, uint64_t& removed_count);
 
 }  // namespace ridgeway

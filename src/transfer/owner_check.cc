@@ -35,7 +35,7 @@ Status CheckFiles(Client& client, const std::vector<std::string>& paths,
 
 Status CheckNoImportedFileHasLocation(Session& session, const ImportSource& source,
                                       LocationFinder find_location, std::string_view danger) {
-  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.OpenLongPathClient());
   RIDGEWAY_ASSIGN_OR_RETURN(records, source.Reopen());
   std::vector<std::string> paths;
   while (true) {

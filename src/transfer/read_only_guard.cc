@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "protocol/location_digest.h"
+#include "transfer/location_states.h"
 #include "transfer/owner_check.h"
 
 namespace ridgeway {
@@ -38,13 +39,23 @@ class LocationSubset {
     return location == locations.end() ? std::nullopt : std::optional(*location);
   }
 
+  // Returns the first location that forbids the import. See LocationStates::AddHazard.
+  std::optional<Location> AddHazards(LocationStates& states, LocationHazard hazard) const {
+    if (empty()) return std::nullopt;
+    for (const Location& location : states.input().locations()) {
+      if (HasDigest(ComputeLocationDigest(location)) && states.AddHazard(location, hazard))
+        return location;
+    }
+    return std::nullopt;
+  }
+
  private:
   const std::vector<uint64_t>& input_digests_;
   absl::flat_hash_set<uint64_t> digests_;
 };
 
 // `shared` has the locations that shared files had before this call. No sweep frees those.
-Status CheckNoLocationWasReleased(Session& session, const InputIndex& input,
+Status CheckNoLocationWasReleased(Session& session, LocationStates& states,
                                   const std::vector<uint64_t>& digests,
                                   const LocationSubset& shared, bool accepts_freed_data) {
   LocationSubset queued(digests);
@@ -56,15 +67,16 @@ Status CheckNoLocationWasReleased(Session& session, const InputIndex& input,
   const auto add_freed = [&](uint64_t digest) { freed.AddIfInInput(digest); };
   RIDGEWAY_RETURN_IF_ERROR(
       VisitReleasedDigests(session, {}, {add_candidate, add_queued, add_freed}));
-  if (const auto location = queued.FindLocation(input.locations())) {
+  if (const auto location = queued.AddHazards(states, LocationHazard::kQueued)) {
     return MakeArgumentError(
         "the input has the location {}:{} of a deleted file, which the garbage queue will free; "
         "nothing was imported; use a current input, or import it with the admin role, which "
         "removes its locations from the queue",
         location->server, location->object);
   }
-  const std::optional<Location> location = freed.FindLocation(input.locations());
-  if (!location || accepts_freed_data) return {};
+  if (accepts_freed_data) return {};
+  const std::optional<Location> location = freed.AddHazards(states, LocationHazard::kDelivered);
+  if (!location) return {};
   return MakeArgumentError(
       "the input has the location {}:{}, which the garbage queue has delivered, so its data may "
       "have been freed; nothing was imported; use a current input, or pass --accept-freed-data",
@@ -109,7 +121,7 @@ Status RunUnderReadOnlyGuard(Session& session, const InputIndex& input, const Im
                                [&](uint64_t digest) { shared.AddIfInInput(digest); }));
   }
   RIDGEWAY_RETURN_IF_ERROR(
-      CheckNoLocationWasReleased(session, input, digests, shared, accepts_freed_data));
+      CheckNoLocationWasReleased(session, *options.locations, digests, shared, accepts_freed_data));
   options.prepare_record = [&](EntryRecord& record) {
     if (!shared.FindLocation(record.locations)) return;
     AttributeFields fields = AttributeFields::ParseValid(record.attribute_block);

@@ -8,10 +8,11 @@
 namespace ridgeway {
 
 // The garbage guard of a credential without the admin role, which can neither suspend the delivery
-// nor cancel a location. Fails if a file has released a location of `input`, the index of `source`.
-// Otherwise calls `write_entries` with `options`, and marks each file that has a location of a
-// shared file. Fails afterwards if a file of the input has a location that was released meanwhile.
-// `accepts_freed_data` accepts the locations that have left the queue.
+// nor cancel a location. Each location of `input`, the index of `source`, that a file has released
+// is a hazard in `options.locations`. Unless that forbids the import, calls `write_entries` with
+// `options`, and marks each file that has a location of a shared file. Fails afterwards if a file
+// of the input has a location that was released meanwhile. `accepts_freed_data` accepts the
+// locations that have left the queue.
 Status RunUnderReadOnlyGuard(Session& session, const InputIndex& input, const ImportSource& source,
                              bool accepts_freed_data, ImportOptions options,
                              absl::FunctionRef<Status(const ImportOptions&)> write_entries);

@@ -120,11 +120,11 @@ void RecordReader::StartNextBlock() {
       at_end_of_input_ = true;
       break;
     }
-    if (!has_final_line_) {
-      const std::string_view text = TrimSpace(*line);
+    if (const std::string_view text = TrimSpace(*line); !text.empty()) {
+      ends_with_final_record_ = text.ends_with(kFinalRecordEnd);
       const bool is_continued = text.ends_with(kContinuedRecordEnd);
       has_continued_line_ |= is_continued;
-      has_final_line_ = !is_continued && !text.empty();
+      has_final_line_ |= !is_continued;
     }
     block.text.append(*line);
     block.line_sizes.push_back(line->size());

@@ -42,6 +42,9 @@ class RecordReader {
   // After the end of the input: true if it has lines of an export, but not that export's last one.
   bool IsTruncatedExport() const { return has_continued_line_ && !has_final_line_; }
 
+  // After the end of the input: true if its last line is that of an export.
+  bool IsCompleteExport() const { return ends_with_final_record_; }
+
   const ParseOptions& options() const { return options_; }
 
  private:
@@ -74,7 +77,8 @@ class RecordReader {
   bool at_end_of_input_ = false;
   bool has_continued_line_ = false;  // See kContinuedRecordEnd.
   bool has_final_line_ = false;
-  Status input_error_;  // Reported after the last block.
+  bool ends_with_final_record_ = false;  // See kFinalRecordEnd.
+  Status input_error_;                   // Reported after the last block.
   uint64_t error_line_number_ = 0;
   std::deque<std::future<std::vector<Outcome>>> pending_blocks_;
   std::vector<Outcome> outcomes_;

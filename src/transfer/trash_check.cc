@@ -72,16 +72,20 @@ Status SearchTrash(Session& session, const InputIndex& input, bool is_restricted
 
 }  // namespace
 
-Status CheckTrashHasNoLocation(Session& session, const InputIndex& input, bool is_restricted) {
-  const auto refuse = [](std::string_view path, std::span<const Location> locations) {
+Status CheckTrashHasNoLocation(Session& session, LocationStates& states, bool is_restricted) {
+  const auto refuse = [&](std::string_view path, std::span<const Location> locations) {
+    const auto location = std::ranges::find_if(locations, [&](const Location& item) {
+      return states.AddHazard(item, LocationHazard::kTrashed);
+    });
+    if (location == locations.end()) return Status();
     return Status(
         ErrorCode::kExists,
         fmt::format("the input has the location {}:{} of {} in the trash, whose purge frees its "
                     "data; nothing was imported; run 'ridgeway trash restore {}' first",
-                    locations[0].server, locations[0].object, QuoteText(GetOriginalPath(path)),
+                    location->server, location->object, QuoteText(GetOriginalPath(path)),
                     FormatTrashId(ParseTrashPath(path).value_or(TrashPath()).id)));
   };
-  return SearchTrash(session, input, is_restricted, refuse);
+  return SearchTrash(session, states.input(), is_restricted, refuse);
 }
 
 // A file that was trashed after its import matches too, but its path is free.

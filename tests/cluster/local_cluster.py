@@ -154,10 +154,12 @@ class LocalCluster:
         return config_path
 
     def export_entries(self, path: str = "/") -> dict[str, Any]:
-        """Returns the lines of `ridgeway export path`, by path."""
+        """Returns the lines of `ridgeway export path` by path, without that of a root directory."""
         entries = [json.loads(line) for line in self.run("export", path).stdout.split("\n")[:-1]]
         entries_by_path = {entry["path"]: entry for entry in entries}
         assert len(entries_by_path) == len(entries), "export printed a path twice"
+        if entries and (entries[0]["path"], entries[0]["type"]) == (path, "directory"):
+            del entries_by_path[path]
         return entries_by_path
 
     def export_paths_during_renames(self, path: str = "/") -> list[str]:

@@ -203,7 +203,9 @@ def test_catch_up_deletes_nothing_after_a_failed_import(create_cluster, tmp_path
     catch_up = ["bash", "-c", script.replace("ridgeway import", "ridgeway import --update")]
     run_code(catch_up, cluster, cluster.directory.parent, expected_status=1)
     assert sorted(cluster.export_entries("/imported")) == ["/imported/output", "/imported/sample"]
-    run_shell([script.replace("ridgeway import", "ridgeway import --mirror /imported")], cluster)
+    mirror, = re.findall(r"`(ridgeway import [^`]*--mirror[^`]*)`",
+                         (REPOSITORY_ROOT / "docs/guides/migrate.md").read_text())
+    run_shell([script.replace("ridgeway import listing.jsonl", mirror)], cluster)
     assert cluster.run("find", "/imported", "--type", "f").stdout == "/imported/output/sample\n"
 
 

@@ -8,6 +8,7 @@
 #include "transfer/import_source.h"
 #include "transfer/import_tracker.h"
 #include "transfer/importer.h"
+#include "transfer/location_states.h"
 #include "transfer/mirror.h"
 #include "transfer/read_only_guard.h"
 #include "transfer/trash_check.h"
@@ -89,23 +90,27 @@ Result<ImportSummary> ImportIndexedInput(Session& session, const ClientConfig& c
   ImportOptions options = arguments.options;
   options.update |= mirror_path.has_value();
   options.removes_absent_attributes = mirror_path.has_value();
-  options.input = &input;
+  LocationStates locations(input);
+  options.locations = &locations;
   if (!mirror_path && (guard == GuardKind::kNone || !input.has_locations()))
     return ImportEntries(config, source, options);
 
   RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config));
-  Result<std::vector<NamedEntry>> conflicts = std::vector<NamedEntry>();
+  Result<MirrorPlan> plan = MirrorPlan();
   if (mirror_path) {
     RIDGEWAY_RETURN_IF_ERROR(CheckMirrorInput(input, *first_pass, arguments));
-    conflicts = PlanMirror(*client, *mirror_path, input, arguments.max_removal_count);
-    RIDGEWAY_RETURN_IF_ERROR(conflicts.status());
+    const bool is_proven_complete =
+        arguments.expected_record_count.has_value() || first_pass->IsCompleteExport();
+    plan =
+        PlanMirror(*client, *mirror_path, input, is_proven_complete, arguments.max_removal_count);
+    RIDGEWAY_RETURN_IF_ERROR(plan.status());
   } else {
     RIDGEWAY_RETURN_IF_ERROR(
-        CheckTrashHasNoLocation(session, input, guard == GuardKind::kReadOnly));
+        CheckTrashHasNoLocation(session, locations, guard == GuardKind::kReadOnly));
   }
   std::optional<ImportSummary> summary;
   const auto write_entries = [&](const ImportOptions& guarded_options) -> Status {
-    RIDGEWAY_RETURN_IF_ERROR(RenameConflictingEntries(*client, *conflicts));
+    RIDGEWAY_RETURN_IF_ERROR(RenameConflictingEntries(*client, *plan));
     RIDGEWAY_ASSIGN_OR_RETURN(imported, ImportEntries(config, source, guarded_options));
     summary = std::move(imported);
     if (summary->status.ok() && source.consumed_bytes() != first_pass->consumed_bytes()) {
@@ -119,7 +124,7 @@ Result<ImportSummary> ImportIndexedInput(Session& session, const ClientConfig& c
       return summary->status;
     }
     RIDGEWAY_RETURN_IF_ERROR(AddContext("--mirror has removed nothing", summary->status));
-    return RemoveObsoleteEntries(*client, *mirror_path, input, removed_count);
+    return RemoveObsoleteEntries(*client, *mirror_path, input, *plan, removed_count);
   };
   Status status =
       guard == GuardKind::kReadOnly
@@ -193,7 +198,7 @@ void AddImportCommand(Command& root) {
       .AddInteger<uint64_t>("--max-removals", arguments->max_removal_count,
                             "The most entries that --mirror may remove, besides renamed files")
       .AddInteger<uint64_t>("--expected-count", arguments->expected_record_count,
-                            "--mirror changes nothing unless the input has this many records")
+                            "The source's number of records; --mirror needs it to remove entries")
       .AddFlag("--accept-freed-data", arguments->accepts_freed_data,
                "Accept locations that the garbage queue has delivered")
       .AddFlag("--keep-going", arguments->options.keep_going,

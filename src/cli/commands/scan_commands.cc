@@ -60,7 +60,7 @@ Status PrintChildren(Session& session, const ScanArguments& arguments,
 
 // Prints the entries below `path`, or the entry itself if it is a file.
 Status PrintDescendants(Session& session, const std::string& path, const pb::ScanFilter& filter,
-                        const EntryPrinter& printer) {
+                        const EntryPrinter& printer, bool includes_root_directory = false) {
   std::string output;
   const auto format_entry = [&](std::string_view directory, std::string_view name,
                                 const Entry& entry) {
@@ -72,7 +72,8 @@ Status PrintDescendants(Session& session, const std::string& path, const pb::Sca
     return status;
   };
   return ScanSubtree(session, path, filter,
-                     {format_entry, [](std::string_view, const WalkTotals&) {}, write_output});
+                     {format_entry, [](std::string_view, const WalkTotals&) {}, write_output,
+                      includes_root_directory});
 }
 
 pb::ScanFilter MakeScanFilter(const ScanArguments& arguments,
@@ -185,7 +186,8 @@ Status RunExport(Session& session, const ScanArguments& arguments) {
   RIDGEWAY_RETURN_IF_ERROR(writer.Begin());
   const auto write_lines = [&](std::string_view lines) { return writer.WriteLines(lines); };
   return writer.Finish(arguments.path, PrintDescendants(session, arguments.path, /*filter=*/{},
-                                                        {format_entry, write_lines}));
+                                                        {format_entry, write_lines},
+                                                        /*includes_root_directory=*/true));
 }
 
 }  // namespace
@@ -222,7 +224,7 @@ void AddScanCommands(Command& root) {
       .AddText("--name", arguments->name_pattern, "Only names that match this shell pattern")
       .AddChoice("--type", arguments->type, {"file", "directory", "link", "f", "d", "l"},
                  "Only this type");
-  add_command("export", "Print everything below a directory as JSON Lines", RunExport);
+  add_command("export", "Print a directory and everything below it as JSON Lines", RunExport);
 }
 
 }  // namespace ridgeway

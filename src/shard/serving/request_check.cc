@@ -33,7 +33,8 @@ size_t GetMaxPathBytes(Role role, Operation operation) {
   // A batch has the node role. Its relay has checked the role of each client.
   const bool may_be_restore =
       role != Role::kClient && (operation == Operation::kCreate || operation == Operation::kMkdir ||
-                                operation == Operation::kLookup || operation == Operation::kUpdate);
+                                operation == Operation::kLookup ||
+                                operation == Operation::kUpdate || operation == Operation::kSeal);
   return is_scan || may_be_restore ? kMaxScanPathBytes : kMaxPathBytes;
 }
 

@@ -238,7 +238,7 @@ def test_new_cluster_restores_clones(cluster, client, create_cluster, tmp_path):
 def test_check_reports_an_unmarked_owner_and_enable_marks_it(cluster, client):
     client.clone_tree("/v1", "/v2")
     client.create("/unmarked", locations=[(7, 3)])
-    assert cluster.run_json("admin", "check")["shared_location_count"] == 1
+    assert cluster.run_json("admin", "check", expected_status=1)["shared_location_count"] == 1
     cluster.run("garbage", "disable")
     cluster.run("garbage", "enable")
     assert client.lookup("/unmarked").is_shared
@@ -252,7 +252,8 @@ def test_import_shares_the_marked_lines(cluster, client):
     cluster.run("import", "-", stdin="".join(json.dumps(line) + "\n" for line in lines).encode())
     shared_paths = {path for path, entry in client.walk("/") if entry.is_shared}
     assert shared_paths == {"/m/a", "/m/b", "/v1/0"}
-    cluster.run("import", "-", "--mirror", "/m", stdin=b"path,locations\n/m/a,7:100\n")
+    cluster.run("import", "-", "--mirror", "/m", "--expected-count", 1,
+                stdin=b"path,locations\n/m/a,7:100\n")
     assert client.lookup("/m/a").is_shared
     assert sweep_and_drain(cluster, client) == [101]
 

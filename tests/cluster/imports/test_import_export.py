@@ -7,6 +7,8 @@ import random
 import shutil
 import stat
 
+import pytest
+
 # RIDGEWAY_USR_ENTRY_LIMIT=0 imports all of /usr.
 USR_ENTRY_LIMIT = int(os.environ.get("RIDGEWAY_USR_ENTRY_LIMIT", 30_000)) or None
 
@@ -146,3 +148,35 @@ def test_unapplied_directory_time_is_reported(cluster, directory):
     for mtime_ns, is_reported in ((1, False), (1, False), (2, True)):
         lines = encode_lines([{"path": f"{directory}/child/", "mtime_ns": mtime_ns}])
         assert ("not applied" in cluster.run("import", "-", stdin=lines).stderr) == is_reported
+
+
+@pytest.mark.parametrize("file_count", [1, 5000])  # One read, or a cut.
+def test_export_has_the_attributes_of_its_root(cluster, directory, file_count):
+    root = {"path": f"{directory}/root", "type": "directory", "mtime_ns": 1, "mode": 0o700,
+            "uid": 5, "user_attributes": {"license": "internal"}}
+    files = [{"path": f"{directory}/root/{index}"} for index in range(file_count)]
+    cluster.run("import", "-", stdin=encode_lines([root, *files]))
+    exported = cluster.run("export", root["path"]).stdout
+    assert json.loads(exported.splitlines()[0]) == root
+    cluster.run("rm", "-r", "--permanent", root["path"])
+    cluster.run("import", "-", stdin=exported.encode())
+    assert cluster.export_entries(directory)[root["path"]] == root
+
+
+def test_directory_with_other_attributes_is_an_error(cluster, directory):
+    cluster.run("mkdir", f"{directory}/child", "--mode", "0777")
+    line = encode_lines([{"path": f"{directory}/child/", "mode": 0o700}])
+    assert "other attributes" in cluster.run("import", "-", stdin=line, expected_status=1).stderr
+    cluster.run("import", "-", "--update", stdin=line)
+    assert cluster.run_json("lookup", f"{directory}/child")["mode"] == 0o700
+
+
+@pytest.mark.parametrize("fields", [{"type": "file"}, {"size": 0, "locations": [], "mtime_ns": 1}])
+def test_update_reports_a_link_at_the_path_of_a_file(cluster, directory, fields):
+    path = f"{directory}/link"
+    cluster.run("ln", "-s", "target", path)
+    result = cluster.run("import", "-", "--update", stdin=encode_lines([{"path": path, **fields}]),
+                         expected_status=1)
+    assert "as a symbolic link" in result.stderr
+    cluster.run("import", "-", "--update", stdin=encode_lines([{"path": path, "uid": 5}]))
+    assert cluster.run_json("lookup", path)["uid"] == 5

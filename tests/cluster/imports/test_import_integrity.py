@@ -92,7 +92,8 @@ def test_update_refuses_a_misspelled_version(cluster, directory, name):
 
 def test_catch_up_gives_each_location_one_owner(cluster, tmp_path):
     first_import, = Page("docs/command-line.md").get_code("bash")
-    catch_up = first_import.replace("ridgeway import", "ridgeway import --mirror /imported")
+    catch_up = first_import.replace(
+        "ridgeway import", 'ridgeway import --mirror /imported --expected-count "$record_count"')
     for name in ("old", "kept"):
         (tmp_path / name).write_text("data")
     os.utime(tmp_path / "kept", ns=(0, -1_500_000_000))

@@ -31,6 +31,8 @@ def make_directory(path, **fields):
 
 def import_lines(cluster, directory, lines, *arguments, suffix="", **options):
     text = "".join(json.dumps(line | {"path": directory + line["path"]}) + "\n" for line in lines)
+    if "--mirror" in arguments:
+        arguments += ("--expected-count", len(lines))
     return cluster.run("import", "-", "--json", *arguments, stdin=(text + suffix).encode(),
                        **options)
 
@@ -85,7 +87,7 @@ def test_killed_mirror_frees_no_location_of_its_input(cluster, client, directory
     lines = [make_file(f"{directory}/new/{index}", index) for index in objects]
     input_path = tmp_path / "input.jsonl"
     input_path.write_text("".join(json.dumps(line) + "\n" for line in lines))
-    arguments = ["import", str(input_path), "--mirror", directory]
+    arguments = ["import", str(input_path), "--mirror", directory, "--expected-count", str(count)]
 
     def count_files(path):
         return sum(1 for _ in client.list(path)) if client.lookup_many([path])[0] else 0

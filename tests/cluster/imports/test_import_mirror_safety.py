@@ -1,6 +1,7 @@
 """An import of a truncated or outdated input loses neither entries nor their data."""
 
 import json
+import signal
 
 import pytest
 import ridgeway
@@ -8,6 +9,7 @@ import ridgeway
 from expected_failure import convert_setup_assertions
 from local_cluster import run_program
 from test_garbage import create_files, drain_garbage
+from test_restore_safety import start_command
 
 FILES = {f"/m/d/{number}": number for number in range(10)}
 
@@ -33,7 +35,8 @@ def import_files(cluster, objects_by_path, *arguments, **options):
 
 
 def mirror_files(cluster, objects_by_path, *arguments, **options):
-    return import_files(cluster, objects_by_path, "--mirror", "/m", *arguments, **options)
+    return import_files(cluster, objects_by_path, "--mirror", "/m", "--expected-count",
+                        len(objects_by_path), *arguments, **options)
 
 
 def test_mirror_cancels_the_queued_locations_of_its_input(cluster, client):
@@ -63,7 +66,8 @@ def test_mirror_suspends_delivery_for_a_second_owner(cluster, client, is_trashed
 def test_failed_mirror_does_not_free_a_sealed_file(cluster, client):
     client.seal_tree("/m/d")
     mirror_files(cluster, {"/m/copy": 1}, expected_status=1)
-    cluster.run("import", "-", "--mirror", "/m", stdin="\n".join(["path", *FILES, ""]).encode())
+    cluster.run("import", "-", "--mirror", "/m", "--expected-count", len(FILES),
+                stdin="\n".join(["path", *FILES, ""]).encode())
     cluster.run("garbage", "resume", "shared-locations")
     assert drain_garbage(cluster, client) == []
 
@@ -71,13 +75,13 @@ def test_failed_mirror_does_not_free_a_sealed_file(cluster, client):
 def test_mirror_needs_the_admin_role(cluster, client, tmp_path):
     config_path = cluster.issue_config(tmp_path, "owner", "--write", "/m")
     result = run_program("ridgeway", "--config", config_path, "import", "-", "--mirror", "/m",
-                         stdin=b"path\n/m/new\n", expected_status=1)
+                         "--expected-count", 1, stdin=b"path\n/m/new\n", expected_status=1)
     assert "needs the admin role" in result.stderr
     assert [entry.name for entry in client.list("/m")] == ["d"]
 
 
 @pytest.mark.parametrize("locations", ["[]", "8:1"])
-@pytest.mark.parametrize("arguments", [["--update"], ["--mirror", "/m"]])
+@pytest.mark.parametrize("arguments", [["--update"], ["--mirror", "/m", "--expected-count", 1]])
 def test_line_without_a_version_relocates_no_sealed_file(cluster, client, locations, arguments):
     client.seal_tree("/m/d")
     result = cluster.run("import", "-", *arguments, expected_status=1,
@@ -116,6 +120,65 @@ def test_mirror_refuses_an_export_that_ends_after_any_line(cluster, client):
     assert set(entries) - set(dict(client.walk("/m"))) == {json.loads(lines[-1])["path"]}
 
 
+@pytest.mark.parametrize("arguments", [[], ["--allow-empty", "--max-removals", 100]])
+def test_mirror_removes_nothing_for_an_input_that_may_be_truncated(cluster, client, arguments):
+    exported_lines = cluster.run("export", "/m").stdout.splitlines(keepends=True)
+    rewritten_lines = [json.dumps(json.loads(line)) + "\n" for line in exported_lines]
+    new_line = '{"path": "/m/new"}\n'
+    entries = dict(client.walk("/m"))
+    mirror = ["import", "-", "--mirror", "/m", *arguments]
+    for lines in ([new_line, *rewritten_lines[:-1]], [*exported_lines[:-1], new_line],
+                  [line.replace("/d/0", "/d/renamed") for line in rewritten_lines]):
+        result = cluster.run(*mirror, stdin="".join(lines).encode(), expected_status=1)
+        assert "--expected-count" in result.stderr
+        assert dict(client.walk("/m")) == entries
+    cluster.run(*mirror, stdin="".join([new_line, *rewritten_lines]).encode())
+    cluster.run(*mirror, stdin="".join(exported_lines).encode())
+    assert dict(client.walk("/m")) == entries
+
+
+def test_export_of_an_empty_directory_is_known_to_be_complete(cluster, client):
+    client.mkdir("/empty")
+    exported = cluster.run("export", "/empty").stdout
+    client.create("/empty/file")
+    cluster.run("import", "-", "--mirror", "/empty", stdin=exported.encode())
+    assert list(client.list("/empty")) == []
+
+
+def test_mirror_counts_each_clone_as_a_removal(cluster, client):
+    client.seal_tree("/m/d")
+    for name in ("a", "z"):
+        client.clone_tree("/m/d", f"/m/{name}")
+        client.unseal_tree(f"/m/{name}")
+    client.unseal_tree("/m/d")
+    renamed_files = {path.replace("/d/", "/renamed/"): number for path, number in FILES.items()}
+    for files, removal_count in ((FILES, 22), (renamed_files, 23)):
+        result = mirror_files(cluster, files, "--max-removals", 21, expected_status=1)
+        assert f"would remove {removal_count} of the 33 entries" in result.stderr
+    mirror_files(cluster, renamed_files, "--max-removals", 23)
+
+
+def test_mirror_keeps_what_its_plan_has_not_counted(cluster, client, tmp_path):
+    create_files(client, "/staging", range(100, 110))
+    paths = [f"/m/new/{number}" for number in range(100_000)]
+    (tmp_path / "input.csv").write_text("\n".join(["path", *paths, ""]))
+    process = start_command(cluster, "import", tmp_path / "input.csv", "--mirror", "/m",
+                            "--expected-count", str(len(paths)), "--threads=1", "--timeout=120")
+    try:
+        while client.lookup_many(["/m/new"]) == [None]:
+            assert process.poll() is None
+        process.send_signal(signal.SIGSTOP)
+        assert client.get_disk_usage("/m/new").file_count < len(paths)
+        client.rename("/staging", "/m/published")
+        client.update("/m/d/1", size=2)
+    finally:
+        process.send_signal(signal.SIGCONT)
+        process.wait()
+    assert process.returncode == 1
+    assert [entry.name for entry in client.list("/m/d")] == ["1"]
+    assert len(list(client.list("/m/published"))) == 10
+
+
 def test_exports_of_equal_trees_have_equal_lines(cluster, create_cluster):
     exported = cluster.run("export", "/m").stdout
     other = create_cluster(node_count=1)
@@ -126,7 +189,8 @@ def test_exports_of_equal_trees_have_equal_lines(cluster, create_cluster):
 @pytest.mark.parametrize("expected_count", [9, 11])
 def test_mirror_refuses_another_record_count(cluster, client, expected_count):
     files = {f"/m/new/{number}": 100 + number for number in range(10)}
-    result = mirror_files(cluster, files, "--expected-count", expected_count, expected_status=1)
+    result = import_files(cluster, files, "--mirror", "/m", "--expected-count", expected_count,
+                          expected_status=1)
     assert f"has 10 records instead of {expected_count}" in result.stderr
     assert [entry.name for entry in client.list("/m")] == ["d"]
 

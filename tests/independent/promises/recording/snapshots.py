@@ -66,8 +66,9 @@ def run_exporter(context: Context) -> None:
             output = run_program("ridgeway", "--config", context.cluster.config, command, root,
                                  "--timeout", 5)
             operation.returned_ns = time.monotonic_ns()
+            # The first line of an export is that of `root`, which `find` omits.
             operation.entries = list(map(parse_entry, json.loads(output) if command == "find"
-                                         else map(json.loads, output.splitlines())))
+                                         else map(json.loads, output.splitlines()[1:])))
 
 
 def write_backup(context: Context, name: str, feed_root: str) -> bool:

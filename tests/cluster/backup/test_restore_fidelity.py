@@ -1,0 +1,89 @@
+"""A backup that verifies is restored, and no entry that differs from it counts as restored."""
+
+import asyncio
+import signal
+
+import pytest
+import ridgeway
+
+from test_garbage import create_files
+from test_restore_safety import signal_after_first_file
+
+SEAL_LIMIT = 3072  # Of one shard.
+
+
+@pytest.mark.parametrize("balancer", ["on", "off"])
+def test_restore_spreads_more_seals_than_one_shard_takes(create_cluster, tmp_path, balancer):
+    source, target = create_cluster(), create_cluster()
+    source.run("admin", "balancer", "off")
+    source.run("mkdir", "/versions")
+    source.run("admin", "split", "/versions", "--fragments", 3)
+    paths = [f"/versions/{number}" for number in range(SEAL_LIMIT + 10)]
+
+    async def seal_directories():
+        async with ridgeway.AsyncClient(source.config_path, timeout=120) as client:
+            async def seal_share(index):
+                for path in paths[index::32]:
+                    await client.mkdir(path)
+                    await client.seal_tree(path)
+            await asyncio.gather(*map(seal_share, range(32)))
+
+    asyncio.run(seal_directories())
+    source.run("backup", tmp_path / "backup")
+    source.kill_all_nodes()
+    target.run("admin", "balancer", balancer)
+    target.run("restore", tmp_path / "backup", "--timeout", 120)
+    listing = target.run_json("ls", "/versions")
+    assert sorted(entry["path"] for entry in listing if "seal_id" in entry) == sorted(paths)
+
+
+@pytest.mark.parametrize("chain_count", [1, 10])  # Above kMaxPathBytes, up to 28 KB.
+def test_restore_seals_and_marks_below_a_long_path(create_cluster, tmp_path, chain_count):
+    cluster = create_cluster()
+    client = ridgeway.Client(cluster.config_path, timeout=60)
+    chain = ("/" + "c" * 255) * 10
+    client.mkdir(f"/inner{chain}/sealed", parents=True)
+    client.create(f"/inner{chain}/sealed/file", locations=[(7, 1)])
+    client.seal_tree(f"/inner{chain}/sealed")
+    for _ in range(chain_count):
+        client.mkdir(f"/outer{chain}", parents=True)
+        client.rename("/inner", f"/outer{chain}/inner")
+        client.rename("/outer", "/inner")
+    cluster.run("backup", tmp_path / "backup")
+    client.create("/shared", locations=[(7, 1)], shared=True)
+    cluster.run("restore", tmp_path / "backup", "--path", "/inner", "--to", "/copy")
+    sealed, file = cluster.run_json("find", "/copy")[-2:]
+    assert "seal_id" in sealed and file["is_shared"]
+    cluster.run("admin", "check")
+
+
+@pytest.mark.parametrize("name", ["data", "empty", "directory"])
+@pytest.mark.parametrize("change", [{"mode": 0o777}, {"uid": 5}, {"user_attributes": {"a": b"2"}}])
+def test_merge_reports_an_entry_with_other_attributes(cluster, directory, tmp_path, name, change):
+    client = ridgeway.Client(cluster.config_path, timeout=60)
+    attributes = {"mode": 0o700, "user_attributes": {"a": b"1"}}
+    entry = client.mkdir(f"{directory}/directory", **attributes)
+    client.create(f"{directory}/data", 1, [(7, entry.id)], **attributes)
+    client.create(f"{directory}/empty", **attributes)
+    cluster.run("backup", tmp_path / "backup")
+    restore = ["restore", tmp_path / "backup", "--path", directory, "--merge"]
+    client.update(f"{directory}/data", shared=True)  # As a later clone would.
+    cluster.run(*restore)
+    client.update(f"{directory}/{name}", **change)
+    errors = cluster.run(*restore, expected_status=1).stderr
+    assert f'"{directory}/{name}" already exists with other attributes' in errors
+
+
+def test_resume_after_a_killed_restore_marks_its_copies(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    client = ridgeway.Client(cluster.config_path, timeout=60)
+    create_files(client, "/source", range(50_000))
+    cluster.run("backup", tmp_path / "backup")
+    client.seal_tree("/source")
+    client.clone_tree("/source", "/clone")
+    restore = ["restore", tmp_path / "backup", "--path", "/source", "--to", "/team/data",
+               "--threads=1"]
+    assert signal_after_first_file(cluster, client, restore, signal.SIGKILL).wait() < 0
+    (reason,) = cluster.run_json("garbage", "status")["suspensions"]
+    cluster.run("garbage", "resume", reason, "--timeout", 60)
+    assert {entry.is_shared for entry in client.list("/team/data")} == {True}
