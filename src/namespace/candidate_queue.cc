@@ -17,6 +17,13 @@ void CandidateQueue::Remove(uint64_t first, uint64_t end, EntryTree& tree) {
   queue_.Remove(ToStoredSequence(first), ToStoredSequence(end), tree);
 }
 
+void CandidateQueue::RemoveIf(uint64_t first, uint64_t end,
+                              absl::FunctionRef<bool(uint64_t)> is_removed, EntryTree& tree) {
+  queue_.RemoveIf(
+      ToStoredSequence(first), ToStoredSequence(end),
+      [&](uint64_t sequence) { return is_removed(sequence - kSequenceOffset); }, tree);
+}
+
 void CandidateQueue::Scan(uint64_t first, uint64_t end, const EntryTree& tree,
                           GarbageQueue::RunVisitor visitor) const {
   queue_.Scan(ToStoredSequence(first), ToStoredSequence(end), tree,

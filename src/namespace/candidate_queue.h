@@ -23,6 +23,8 @@ class CandidateQueue {
 
   void Push(std::span<const Location> locations, EntryTree& tree) { queue_.Push(locations, tree); }
   void Remove(uint64_t first, uint64_t end, EntryTree& tree);
+  void RemoveIf(uint64_t first, uint64_t end, absl::FunctionRef<bool(uint64_t)> is_removed,
+                EntryTree& tree);
   void Scan(uint64_t first, uint64_t end, const EntryTree& tree,
             GarbageQueue::RunVisitor visitor) const;
 

@@ -26,6 +26,19 @@ void EncodeGarbage(const std::vector<GarbageRange>& garbage, GarbageList& messag
   }
 }
 
+std::vector<Location> SelectCandidates(const CandidateQueue& candidates, const EntryTree& tree,
+                                       uint64_t first, uint64_t end,
+                                       absl::FunctionRef<bool(uint64_t)> is_selected) {
+  std::vector<Location> selected;
+  candidates.Scan(first, end, tree, [&](uint64_t sequence, std::span<const Location> locations) {
+    for (const Location& location : locations) {
+      if (is_selected(sequence++)) selected.push_back(location);
+    }
+    return true;
+  });
+  return selected;
+}
+
 }  // namespace
 
 EntryStore::EntryStore(const EntryTree& tree, const pb::NamespaceState& state)
@@ -95,15 +108,18 @@ void EntryStore::QueueLocations(const Entry& file, std::span<const Location> kep
 
 size_t EntryStore::SweepCandidates(uint64_t first_sequence, uint64_t end_sequence,
                                    absl::FunctionRef<bool(uint64_t)> is_unreferenced) {
-  std::vector<Location> garbage;
-  candidate_queue_.Scan(first_sequence, end_sequence, tree_,
-                        [&](uint64_t sequence, std::span<const Location> locations) {
-                          for (const Location& location : locations) {
-                            if (is_unreferenced(sequence++)) garbage.push_back(location);
-                          }
-                          return true;
-                        });
+  const std::vector<Location> garbage =
+      SelectCandidates(candidate_queue_, tree_, first_sequence, end_sequence, is_unreferenced);
   candidate_queue_.Remove(first_sequence, end_sequence, tree_);
+  garbage_queue_.Push(garbage, tree_);
+  return garbage.size();
+}
+
+size_t EntryStore::QueueCandidates(uint64_t first_sequence, uint64_t end_sequence,
+                                   absl::FunctionRef<bool(uint64_t)> is_queued) {
+  const std::vector<Location> garbage =
+      SelectCandidates(candidate_queue_, tree_, first_sequence, end_sequence, is_queued);
+  candidate_queue_.RemoveIf(first_sequence, end_sequence, is_queued, tree_);
   garbage_queue_.Push(garbage, tree_);
   return garbage.size();
 }

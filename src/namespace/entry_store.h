@@ -86,6 +86,9 @@ class EntryStore {
   // `is_unreferenced` accepts, and returns their number.
   size_t SweepCandidates(uint64_t first_sequence, uint64_t end_sequence,
                          absl::FunctionRef<bool(uint64_t sequence)> is_unreferenced);
+  // Does the same for the candidates that `is_queued` accepts, and keeps the others.
+  size_t QueueCandidates(uint64_t first_sequence, uint64_t end_sequence,
+                         absl::FunctionRef<bool(uint64_t sequence)> is_queued);
   void RemoveCandidatesFrom(uint64_t sequence) {
     candidate_queue_.Remove(sequence, UINT64_MAX, tree_);
   }

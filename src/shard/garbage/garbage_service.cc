@@ -26,7 +26,7 @@ bool StoresFences(const ShardState& state) {
 Status CheckCommand(const pb::GarbageCommand& command) {
   if (command.has_add_timestamp() || command.has_raise_deliverable_end() ||
       command.has_date_unrecorded_locations() || command.has_begin_verification() ||
-      command.has_finish_verification()) {
+      command.has_finish_verification() || command.has_queue_candidates()) {
     return MakeArgumentError("only a shard's leader proposes this garbage command");
   }
   if (command.configure().delay_s() > kMaxGarbageDelaySeconds) {

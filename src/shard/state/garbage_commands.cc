@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <bit>
 
 #include "base/attribute_block.h"
 #include "base/coverage.h"
@@ -84,6 +85,20 @@ CommandResult ApplyFinishVerification(EntryStore& store, const pb::FinishVerific
   return {};
 }
 
+CommandResult ApplyQueueCandidates(EntryStore& store, const pb::QueueCandidates& command) {
+  RIDGEWAY_COVER("sweep.held_candidate_queued");
+  const pb::SequenceRange& page = command.page();
+  size_t expected_count = 0;
+  for (const char byte : command.queued_bits())
+    expected_count += std::popcount(static_cast<uint8_t>(byte));
+  const auto is_queued = [&](uint64_t sequence) {
+    return IsBitSet(command.queued_bits(), sequence - page.first());
+  };
+  if (store.QueueCandidates(page.first(), page.end(), is_queued) == expected_count) return {};
+  return CommandResult::FromError(ErrorCode::kVersionMismatch,
+                                  "a sweep has removed a candidate since the cut");
+}
+
 // Without timestamps, the backlog waits until the leader has dated it again. The skipped sequence
 // puts its delivery after the position of each earlier backup, which a restore then refuses.
 void RestartBacklogDelay(EntryStore& store) {
@@ -147,6 +162,8 @@ CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& c
     case pb::GarbageCommand::kFinishVerification:
       return ApplyFinishVerification(store, command.finish_verification(),
                                      command.release_time_us());
+    case pb::GarbageCommand::kQueueCandidates:
+      return ApplyQueueCandidates(store, command.queue_candidates());
     case pb::GarbageCommand::kDateUnrecordedLocations:
       queue.DateUnrecordedLocations(command.date_unrecorded_locations());
       break;
