@@ -33,3 +33,30 @@ The servers cannot refuse them safely.
 
 It fails in 1 of 40 seeds, and CI does not run that one. No replica moves. The controller hands its leadership over during the fault, and the new leader counts the 30 s of a shared fault from 0. So that warning comes just after the test looks for it,
 while another warning already names six slow nodes. Passing the count on would need it in the cluster map or in each report. The test and the product are unchanged, and the delay is a known issue.
+
+## Reconsidered for 0.3.1
+
+### An import of a location that was freed long ago
+
+A fresh location and one that was freed before a shard's last 32,768 deliveries are the same two integers, and the input has no date. To tell them apart, the cluster must remember every location that it has ever delivered.
+
+| Option | Why not |
+| --- | --- |
+| Keep all | 8 bytes for each at best. At 150,000 deletes of locations a second, that is 100 GB a day for each replica, for ever |
+| A filter of fixed size | It fills, and then refuses every import |
+| The highest freed object of each server | The storage servers choose the ids, in no order. Inode numbers and random ids would be refused |
+| Refuse each import once a shard has forgotten anything | Every import into a cluster in use would need `--accept-freed-data`, which also ends the exact check |
+| A date in an export | It covers no CSV file or catalog, and makes exports of equal trees differ. `backup` and `restore` are that format, and refuse by age |
+
+The storage server knows whether the object exists; Ridgeway never talks to it. `test_import_refuses_a_location_that_was_delivered_long_ago` stays an expected failure.
+
+### Restores and recoveries below feature version 6
+
+A cluster stays at version 5 so that it can return to 0.2.0, so it logs nothing that 0.2.0 would apply differently.
+
+- **A paused restore has no fence.** A fence is a condition that each replica evaluates when it applies a create. A check on the leader alone is missing whenever a node of 0.2.0 leads. And no check in the command helps, because the pause can follow it.
+  The restart of the delay after a killed restore is a logged change too; the command keeps the suspension instead, where the case can occur.
+- **A recovery names no uncertain write, and drops the backlog.** The paths could travel in the probe's reply if the survivor runs this release. They would be lost if the command is interrupted after it has reformed the group, and a survivor of 0.2.0 sends none.
+  So the list would be complete only sometimes, and the backlog would have to be dropped anyway, since only a logged marker keeps a later leader from delivering it. That partial fix is possible, and was not built.
+
+Refusing both commands at version 5 would take the tools for a disaster away in the middle of an upgrade. Both cases end when the upgrade completes.

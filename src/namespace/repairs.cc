@@ -225,7 +225,8 @@ void SalvageEntryAt(Namespace& name_space, const pb::EntryAddress& entry,
   PutEntryAt(name_space, destination, mtime_ns, /*may_rename_others=*/true, move_entry);
 }
 
-void RaiseFileVersions(Namespace& name_space, size_t max_entry_count, pb::RecoveryState& recovery) {
+void RaiseFileVersions(Namespace& name_space, size_t max_entry_count, bool includes_directories,
+                       pb::RecoveryState& recovery) {
   if (recovery.version_increment() == 0) return;
   if (recovery.unraised_ranges().empty()) {
     for (const std::string_view root : {std::string_view("/"), kTrashPath}) {
@@ -250,12 +251,12 @@ void RaiseFileVersions(Namespace& name_space, size_t max_entry_count, pb::Recove
     name_space.tree().Scan({range.directory_key(), range.first_hash()}, range.last_hash(),
                            add_child);
     for (auto& [hash, name, child] : children) {
-      if (!child.attributes.is_directory()) {
+      const bool is_directory = child.attributes.is_directory();
+      if (!is_directory || includes_directories) {
         child.attributes.version += recovery.version_increment();
         name_space.store().Put({range.directory_key(), hash, name}, child);
-      } else if (!child.delegated) {
-        PushUnraisedRange({child.children_key}, recovery);
       }
+      if (is_directory && !child.delegated) PushUnraisedRange({child.children_key}, recovery);
     }
   }
   if (recovery.unraised_ranges().empty()) recovery.clear_version_increment();

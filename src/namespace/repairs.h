@@ -27,8 +27,13 @@ std::string FormatLostAndFoundPath(EntryId directory_id);
 void SalvageEntryAt(Namespace& name_space, const pb::EntryAddress& entry,
                     EntryId& lost_and_found_id);
 
-// Visits about `max_entry_count` entries; see pb::RecoveryState::version_increment.
-void RaiseFileVersions(Namespace& name_space, size_t max_entry_count, pb::RecoveryState& recovery);
+inline constexpr uint32_t kRaisedDirectoryFeatureVersion = 7;
+
+// Visits about `max_entry_count` entries; see pb::RecoveryState::version_increment. With
+// `includes_directories`, the partitions of a boundary then lag behind its entry, until they are
+// repaired like any outdated copy.
+void RaiseFileVersions(Namespace& name_space, size_t max_entry_count, bool includes_directories,
+                       pb::RecoveryState& recovery);
 
 // Gives the entry the unused name NAME.recovered-N.
 void RenameEntryAt(Namespace& name_space, const pb::EntryAddress& entry);

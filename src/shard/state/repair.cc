@@ -211,7 +211,9 @@ void ApplyOfflineRepair(ShardState& state, const pb::Repair& repair) {
     case pb::Repair::kSalvageEntry:
       return SalvageEntry(state, repair.salvage_entry());
     case pb::Repair::kRaiseVersions:
-      return RaiseFileVersions(name_space, repair.raise_versions(), state.recovery);
+      return RaiseFileVersions(name_space, repair.raise_versions(),
+                               state.feature_version >= kRaisedDirectoryFeatureVersion,
+                               state.recovery);
     case pb::Repair::kAddFinding:
       return state.recovery.add_findings()->CopyFrom(repair.add_finding());
     case pb::Repair::kConfigureGarbage:

@@ -9,7 +9,7 @@ import ridgeway
 from test_garbage import create_files
 from test_restore_safety import signal_after_first_file
 
-SEAL_LIMIT = 3072  # Of one shard.
+SEAL_LIMIT = 3072  # Of one shard. Concurrent seals can exceed it a little.
 
 
 @pytest.mark.parametrize("balancer", ["on", "off"])
@@ -18,7 +18,7 @@ def test_restore_spreads_more_seals_than_one_shard_takes(create_cluster, tmp_pat
     source.run("admin", "balancer", "off")
     source.run("mkdir", "/versions")
     source.run("admin", "split", "/versions", "--fragments", 3)
-    paths = [f"/versions/{number}" for number in range(SEAL_LIMIT + 10)]
+    paths = [f"/versions/{number}" for number in range(SEAL_LIMIT + 400)]
 
     async def seal_directories():
         async with ridgeway.AsyncClient(source.config_path, timeout=120) as client:

@@ -154,6 +154,32 @@ TEST_F(RecoveryLastCopyTest, VersionsOfLostUpdatesAreNotIssuedAgain) {
   EXPECT_EQ(UpdateFile("/lost/file"), version + 1);
 }
 
+TEST_F(RecoveryLastCopyTest, VersionsOfLostDirectoryUpdatesAreNotIssuedAgain) {
+  const auto update_directory = [&](const std::string& path) {
+    uint64_t version = 0;
+    const Future update = StartOnLoop([&](AsyncClient& client, const auto& done) {
+      client.Update(path, {.mtime_ns = 1}, [&version, done](const Result<Entry>& entry) {
+        if (entry.ok()) version = entry->version;
+        done(entry.code());
+      });
+    });
+    EXPECT_EQ(Wait(update), ErrorCode::kOk) << path;
+    return version;
+  };
+  Mkdir("/lost/plain");
+  MkdirOnShard("/lost/remote", other_);
+  Mkdir("/lost/local");
+  EXPECT_EQ(Wait(StartMigrate("/lost/local", other_)), ErrorCode::kOk);
+  EXPECT_EQ(Wait(StartMigrate("/lost/local", lost_)), ErrorCode::kOk);
+  StopSurvivor();
+  std::map<std::string, uint64_t> lost_versions;
+  for (const char* path : {"/lost/plain", "/lost/remote", "/lost/local"})
+    lost_versions[path] = update_directory(path);
+  LoseMajorityAndRecover();
+  for (const auto& [path, version] : lost_versions)
+    EXPECT_GT(update_directory(path), version) << path;
+}
+
 TEST_F(RecoveryLastCopyTest, GarbageQueueGetsTheSettingsAndSkipsLostSequences) {
   Wait(StartCreate("/lost/file", /*location_count=*/3));
   StopSurvivor();
