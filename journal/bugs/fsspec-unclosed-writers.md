@@ -49,4 +49,4 @@ Refusing every such read would have broken the concatenations that 0.2.0 documen
 Arrow call it in the middle of a file and during a failed block, so each would replace a complete checkpoint with a prefix. Even for appends it would publish half a gzip member.
 Such a process has not ended successfully, and the former contents stay.
 
-**A failed `with tarfile.open(fileobj=...)` stores its partial archive.** `LocalFileSystem` does too, and we also keep the former file in the trash. It is no bug of ours.
+**A failed `with tarfile.open(fileobj=...)` stores its partial archive.** `LocalFileSystem` does too, and we also keep the former file in the trash. It is no bug of ours. We [changed that later](fsspec-failed-tar-block.md).

@@ -5,6 +5,7 @@ from __future__ import annotations
 import errno
 import functools
 import itertools
+import re
 from collections.abc import Callable, Collection, Iterator
 from typing import List, TypeVar
 
@@ -19,6 +20,8 @@ MISSING_PATH_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG, errno.EL
 
 # A link in the trash fails with EINVAL: its target is not defined there.
 DANGLING_LINK_ERRNOS = (*MISSING_PATH_ERRNOS, errno.EINVAL)
+
+_FINAL_DOTS = re.compile(r"(?:/+\.)+\Z")
 
 
 def create_missing_path_error(path: str) -> OSError:
@@ -45,12 +48,18 @@ class LinkFollower:
         return resolved_path, entry
 
     def resolve_ancestors(self, paths: List[str]) -> List[str]:
-        """Returns the paths that unlink(2) or rename(2) would change. Takes one batch."""
+        """Returns the paths that unlink(2) or rename(2) would change. Takes one batch.
+
+        A final "/." stays, so that the change of "link/." fails instead of reaching the target.
+        """
+        stems = [_FINAL_DOTS.sub("", path) if path.endswith("/.") else path for path in paths]
+        results = _native.resolve_links_of_many(self._client._get_connection(),
+                                                [stem or "/" for stem in stems], False)
         resolved_paths = []
-        for result in _native.resolve_links_of_many(self._client._get_connection(), paths, False):
+        for path, stem, result in zip(paths, stems, results):
             if isinstance(result, OSError):
                 raise result
-            resolved_paths.append(result[0])
+            resolved_paths.append(result[0] + path[len(stem):])
         return resolved_paths
 
     def find_targets(self, paths: List[str],

@@ -205,7 +205,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
     def _resolve_changed_path(self, path: str) -> str:
         """For a call that changes the entry of `path` itself, which may be a link."""
         self._check_writable(path)
-        return self._follower.resolve(self._strip_protocol(path), follows_last_link=False)[0]
+        return self._follower.resolve_ancestors([self._strip_protocol(path)])[0]
 
     def _resolve_written_path(self, path: str, mode: str) -> tuple[str, Entry | None]:
         """Returns the path and the entry that open(2) would write, or raises its error.

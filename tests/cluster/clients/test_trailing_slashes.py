@@ -1,7 +1,6 @@
 """A path with a trailing slash never names a file, also in calls that take several requests."""
 
-import contextlib
-from concurrent.futures import ThreadPoolExecutor
+import asyncio
 
 import pytest
 
@@ -19,25 +18,14 @@ def test_get_seal(cluster, directory, suffix):
 
 
 def test_update_of_a_directory_that_a_file_replaces(cluster, directory):
-    client = ridgeway.Client(cluster.config_path, timeout=60)
-    path = f"{directory}/entry"
+    """The update takes two requests. The other calls mostly run between them."""
+    async def update_replaced_directories():
+        async with ridgeway.AsyncClient(cluster.config_path, timeout=60) as client:
+            for index in range(20):
+                await client.mkdir(path := f"{directory}/{index}")
+                await asyncio.gather(client.update(f"{path}/", mtime_ns=7), client.rmdir(path),
+                                     client.create(path), return_exceptions=True)
+            return [entry async for entry in client.list(directory) if entry.type == "file"]
 
-    def alternate_types():
-        for _ in range(100):
-            client.mkdir(path)
-            client.rmdir(path)
-            client.create(path)
-            client.delete(path)
-
-    def update_directory():
-        updated_types = set()
-        while not alternation.done():
-            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-                updated_types.add(client.update(f"{path}/", mtime_ns=7).type)
-        return updated_types
-
-    with ThreadPoolExecutor(5) as executor:
-        alternation = executor.submit(alternate_types)
-        updates = [executor.submit(update_directory) for _ in range(4)]
-    alternation.result()
-    assert all(update.result() <= {"directory"} for update in updates)
+    files = asyncio.run(update_replaced_directories())
+    assert files and all(file.mtime_ns != 7 for file in files)

@@ -44,6 +44,15 @@ def test_removal_of_a_link_keeps_its_target(file_system, directory, latest, suff
     assert file_system.find(directory) == [f"{directory}/v1/file"]
 
 
+@pytest.mark.parametrize("suffix", ["/.", "/./", "//./."])
+def test_final_dot_does_not_move_or_remove_the_target(file_system, directory, latest, suffix):
+    with pytest.raises(NotADirectoryError):
+        file_system.rm(latest + suffix, recursive=True)
+    with pytest.raises(NotADirectoryError):
+        file_system.mv(latest + suffix, f"{directory}/moved")
+    assert file_system.cat(f"{latest}/file") == b"old"
+
+
 def test_removal_omits_paths_below_a_removed_link(file_system, directory, latest):
     file_system.rm([latest, f"{latest}/file"], recursive=True)
     assert file_system.find(directory) == [f"{directory}/v1/file"]

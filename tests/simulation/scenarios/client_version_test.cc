@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/attribute_block.h"
 #include "client/client_core.h"
@@ -74,7 +75,7 @@ TEST_P(ClientVersionTest, OldClientReplacesNoFileWithAttributes) {
 }
 
 TEST_P(ClientVersionTest, OldClientDropsNoModeThatIsNotAppliedYet) {
-  if (GetParam() < kAttributeLossFeatureVersion) GTEST_SKIP() << "only the leader checks";
+  size_t loss_count = 0;
   ASSERT_EQ(scenario_.Wait(StartOldReplacement("/a/f")), ErrorCode::kOk);
   scenario_.simulator().GetNetwork().GetConditions() = {.min_latency = 2ms, .max_latency = 2ms};
   for (Duration delay = 0ms; delay < 10ms; delay += 1ms) {
@@ -85,12 +86,17 @@ TEST_P(ClientVersionTest, OldClientDropsNoModeThatIsNotAppliedYet) {
     scenario_.simulator().RunFor(delay);
     scenario_.Wait(StartOldReplacement("/a/f"));
     ASSERT_EQ(scenario_.Wait(update), ErrorCode::kOk);
-    scenario_.Wait(scenario_.StartOnLoop([](AsyncClient& client, const auto& report) {
-      client.Lookup("/a/f", {}, [report](const Result<Entry>& entry) {
-        EXPECT_EQ(entry->GetAttributes().mode, 0600U);
+    scenario_.Wait(scenario_.StartOnLoop([&](AsyncClient& client, const auto& report) {
+      client.Lookup("/a/f", {}, [&, report](const Result<Entry>& entry) {
+        loss_count += entry->GetAttributes().mode != 0600U;
         report(entry.code());
       });
     }));
+  }
+  if (GetParam() >= kAttributeLossFeatureVersion) {
+    EXPECT_EQ(loss_count, 0U);
+  } else {  // A known issue: only the leader checks, from its applied state.
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loss_count, 0U), "loss_count");
   }
 }
 
