@@ -14,8 +14,9 @@ namespace ridgeway {
 namespace {
 
 bool ConcernsPath(const ChangeFields& change, std::string_view path) {
-  const bool affects_descendants =
-      change.kind == Change::Kind::kRename || change.kind == Change::Kind::kRemoveTree;
+  const bool affects_descendants = change.kind == Change::Kind::kRename ||
+                                   change.kind == Change::Kind::kRemoveTree ||
+                                   change.kind == Change::Kind::kRmdir;
   const auto overlaps = [&](std::string_view changed_path) {
     if (changed_path.empty()) return false;
     const std::string_view original_path = GetOriginalPath(changed_path);

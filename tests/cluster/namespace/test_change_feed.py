@@ -125,6 +125,14 @@ def test_reader_continues_beside_a_paused_node(create_cluster):
     assert summarize_changes(read_remaining_changes(client, cursor)[0]) == [("create", "/f", None)]
 
 
+def test_path_selects_the_rmdir_of_an_ancestor(client, directory):
+    client.mkdir(f"{directory}/run")
+    cursor = client.get_change_cursor()
+    client.rmdir(f"{directory}/run")
+    changes, _ = read_remaining_changes(client, cursor, f"{directory}/run/output")
+    assert summarize_changes(changes) == [("rmdir", f"{directory}/run", None)]
+
+
 def test_path_limit_and_repeated_cursor(client, directory):
     cursor = client.get_change_cursor()
     client.create(f"{directory}-sibling")

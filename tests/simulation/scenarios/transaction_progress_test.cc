@@ -27,6 +27,17 @@ void PublishRepeatedly(AsyncClient& client, const std::string& path, const bool&
   });
 }
 
+void SealRepeatedly(AsyncClient& client, const std::string& path, const bool& is_stopped,
+                    const std::function<void(ErrorCode)>& done) {
+  client.SealTree(path, [=, &client, &is_stopped](const Result<uint64_t>& seal_id) {
+    if (!seal_id.ok()) return done(seal_id.code());
+    client.UnsealTree(path, [=, &client, &is_stopped](const Status& status) {
+      if (!status.ok() || is_stopped) return done(status.code());
+      SealRepeatedly(client, path, is_stopped, done);
+    });
+  });
+}
+
 class TransactionProgressTest : public testing::Test {
  protected:
   TransactionProgressTest() {
@@ -211,6 +222,30 @@ TEST_F(TransactionProgressTest, RenamesOntoOneNameStarveNeitherEachOtherNorOther
   EXPECT_EQ(
       std::ranges::count(publishers, kOk, [&](const Future& future) { return test_.Wait(future); }),
       400);
+}
+
+TEST_F(TransactionProgressTest, SealsBelowADirectoryStarveNeitherItsCutNorItsRename) {
+  std::vector<Future> sealers(32);
+  for (size_t index = 0; index < sealers.size(); ++index)
+    test_.Mkdir(fmt::format("/project/a/{}", index));
+  bool is_stopped = false;
+  for (size_t index = 0; index < sealers.size(); ++index) {
+    test_.ReplaceClient();
+    sealers[index] = test_.StartOnLoop([&, index](AsyncClient& client, const auto& done) {
+      SealRepeatedly(client, fmt::format("/project/a/{}", index), is_stopped, done);
+    });
+  }
+  test_.simulator().RunFor(200ms);
+  test_.ReplaceClient(1s);
+  pb::ControlRequest scan;
+  scan.mutable_begin_scan()->set_subtree_path("/project");
+  EXPECT_EQ(test_.Wait(test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
+    SendControlRequest(client, scan, 1s, [done](const auto& reply) { done(reply.code()); });
+  })),
+            kOk);
+  EXPECT_EQ(test_.Wait(test_.StartRename("/project", "/archive")), kOk);
+  is_stopped = true;
+  for (const Future& sealer : sealers) test_.Wait(sealer);
 }
 
 TEST_F(TransactionProgressTest, SplitDirectoryIsRenamedWithSlowDisks) {
