@@ -13,6 +13,7 @@
 #include "base/path.h"
 #include "cli/commands/commands.h"
 #include "mount/fuse/session.h"
+#include "runtime/linux/client/cluster_binding.h"
 
 namespace ridgeway {
 namespace {
@@ -114,6 +115,7 @@ Status RunDaemon(Session& session, const mount::SessionOptions& options) {
 
 Status RunMount(Session& session, const MountArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(options, BuildOptions(session, arguments));
+  UnbindProcessFromCluster();  // As other clients do, it follows a restore.
   signal(SIGPIPE, SIG_IGN);
   signal(SIGXFSZ, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("mount"));

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <csignal>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,20 @@ pid_t GetProcessId(pid_t thread_id) {
   const std::string field(FindStatusField(ReadProcessFile(thread_id, "status"), "Tgid"));
   pid_t process_id = 0;
   return absl::SimpleAtoi(field, &process_id) ? process_id : 0;
+}
+
+bool HasFatalSignal(pid_t thread_id) {
+  const std::string status = ReadProcessFile(thread_id, "status");
+  const auto get_mask = [&](std::string_view name) {
+    uint64_t mask = 0;
+    return absl::SimpleHexAtoi(std::string(FindStatusField(status, name)), &mask) ? mask : 0;
+  };
+  uint64_t harmless = get_mask("SigBlk") | get_mask("SigIgn") | get_mask("SigCgt");
+  for (const int number :
+       {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH}) {
+    harmless |= uint64_t{1} << (number - 1);
+  }
+  return ((get_mask("SigPnd") | get_mask("ShdPnd")) & ~harmless) != 0;
 }
 
 bool IsKilled(pid_t thread_id) {

@@ -7,6 +7,9 @@ namespace ridgeway::mount {
 // Returns 0 if the thread is unknown.
 pid_t GetProcessId(pid_t thread_id);
 
+// True if a pending signal will end the thread once its system call returns.
+bool HasFatalSignal(pid_t thread_id);
+
 // True if the thread `thread_id` is exiting because of a signal. False if that is unknown, as for a
 // thread of another PID namespace.
 bool IsKilled(pid_t thread_id);

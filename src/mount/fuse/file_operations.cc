@@ -33,15 +33,23 @@ void RunAndReplyQuietly(fuse_req_t request, Async<Status> operation) {
       [request](const Status& status) { fuse_reply_err(request, ToErrorNumber(status)); });
 }
 
+// The kernel may forget the node `id` before the release has ended.
+void ReleaseHandle(RequestContext& context, NodeId id, HandleId handle_id) {
+  context.file_system.AddReference(id);
+  Run(context, context.file_system.Release(handle_id),
+      [&context, id](const Status&) { context.file_system.Forget(id, 1); });
+}
+
 void Open(fuse_req_t request, fuse_ino_t id, fuse_file_info* file) {
   RequestContext& context = GetContext(request);
   if (!context.has_store) return (void)fuse_reply_err(request, EOPNOTSUPP);
-  RunAndReply(request, context.file_system.Open(id, GetOpenMode(*file), GetThread(request)),
-              [&context](fuse_req_t pending, HandleId handle_id) {
-                const fuse_file_info handle = DescribeHandle(handle_id);
-                if (fuse_reply_open(pending, &handle) == 0) return;
-                Run(context, context.file_system.Release(handle_id), [](const Status&) {});
-              });
+  const auto reply = [](fuse_req_t pending, HandleId handle_id) {
+    const fuse_file_info handle = DescribeHandle(handle_id);
+    return fuse_reply_open(pending, &handle) == 0;
+  };
+  RunKillably(
+      request, id, context.file_system.Open(id, GetOpenMode(*file), GetThread(request)), reply,
+      [id](RequestContext& owner, HandleId handle_id) { ReleaseHandle(owner, id, handle_id); });
 }
 
 // The kernel holds the directory's lock until the reply. Afterwards, but before `open` returns,
@@ -54,8 +62,8 @@ void CreateFile(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t 
   const auto opened = context.file_system.OpenProvisional(parent, name, GetOpenMode(*file));
   const HandleId handle_id = opened.second;
   const auto drop = [&context, handle_id, id = opened.first.id] {
-    Run(context, context.file_system.Release(handle_id),
-        [&context, id](const Status&) { context.file_system.Forget(id, 1); });
+    ReleaseHandle(context, id, handle_id);
+    context.file_system.Forget(id, 1);
   };
   const auto reply = [request, handle_id, drop](const NodeInfo& info) {
     const fuse_entry_param entry = ToEntryParameters(info);
@@ -124,10 +132,7 @@ void Flush(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
 // The reply has no result. An early one keeps slow publications from filling the kernel's limit of
 // background requests, behind which the release of another file's `flock` would wait.
 void Release(fuse_req_t request, fuse_ino_t id, fuse_file_info* file) {
-  RequestContext& context = GetContext(request);
-  context.file_system.AddReference(id);
-  Run(context, context.file_system.Release(file->fh),
-      [&context, id](const Status&) { context.file_system.Forget(id, 1); });
+  ReleaseHandle(GetContext(request), id, file->fh);
   fuse_reply_err(request, 0);
 }
 

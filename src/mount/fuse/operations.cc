@@ -18,14 +18,22 @@ constexpr std::string_view kUserPrefix = "user.";
 constexpr unsigned kMaxBackgroundRequestCount = 256;
 constexpr off_t kDotEntryCount = 2;
 
-void ReplyWithEntry(fuse_req_t request, const NodeInfo& info) {
-  FileSystem& file_system = GetFileSystem(request);
+bool SendEntry(fuse_req_t request, const NodeInfo& info) {
   const fuse_entry_param entry = ToEntryParameters(info);
-  if (fuse_reply_entry(request, &entry) != 0) file_system.Forget(info.id, 1);
+  return fuse_reply_entry(request, &entry) == 0;
 }
 
-void ReplyWithAttributes(fuse_req_t request, const NodeInfo& info) {
-  fuse_reply_attr(request, &info.attributes, ToSeconds(info.attribute_ttl));
+void ForgetEntry(RequestContext& context, const NodeInfo& info) {
+  context.file_system.Forget(info.id, 1);
+}
+
+void ReplyWithEntry(fuse_req_t request, const NodeInfo& info) {
+  RequestContext& context = GetContext(request);
+  if (!SendEntry(request, info)) ForgetEntry(context, info);
+}
+
+bool ReplyWithAttributes(fuse_req_t request, const NodeInfo& info) {
+  return fuse_reply_attr(request, &info.attributes, ToSeconds(info.attribute_ttl)) == 0;
 }
 
 // Follows the convention of getxattr, for which a `capacity` of 0 asks for the size.
@@ -72,8 +80,8 @@ ssize_t ReadFromDevice(int descriptor, void* buffer, size_t capacity, void*) {
 // Metadata.
 
 void Lookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  RunAndReply(request, GetFileSystem(request).Lookup(parent, name, GetThread(request)),
-              ReplyWithEntry);
+  RunKillably(request, parent, GetFileSystem(request).Lookup(parent, name, GetThread(request)),
+              SendEntry, ForgetEntry);
 }
 
 void Forget(fuse_req_t request, fuse_ino_t id, uint64_t reference_count) {
@@ -82,7 +90,8 @@ void Forget(fuse_req_t request, fuse_ino_t id, uint64_t reference_count) {
 }
 
 void GetMetadata(fuse_req_t request, fuse_ino_t id, fuse_file_info*) {
-  RunAndReply(request, GetFileSystem(request).GetMetadata(id), ReplyWithAttributes);
+  RunKillably(request, id, GetFileSystem(request).GetMetadata(id), ReplyWithAttributes,
+              [](RequestContext&, const NodeInfo&) {});
 }
 
 // As ext4 does, clamps a time that it cannot store.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "mount/fuse/caller_state.h"
 #include "mount/fuse/operations.h"
 
 // What the handlers of all FUSE requests share.
@@ -41,8 +42,56 @@ inline void RunAndReply(fuse_req_t request, Async<Status> operation) {
 template <typename T, typename Reply>
 void RunAndReply(fuse_req_t request, Async<Result<T>> operation, Reply reply) {
   Run(GetContext(request), std::move(operation), [request, reply](const Result<T>& result) {
-    result.ok() ? reply(request, *result) : ReplyWithStatus(request, result.status());
+    result.ok() ? (void)reply(request, *result) : ReplyWithStatus(request, result.status());
   });
+}
+
+// Answers a request with EINTR once its caller has a fatal signal. As on a local file system, other
+// signals interrupt nothing. The kernel reports only the first signal, so the check is repeated.
+class SignalWatch {
+ public:
+  explicit SignalWatch(fuse_req_t request) : request_(request), timer_(GetContext(request).loop) {
+    const auto on_interrupt = [](fuse_req_t, void* watch) {
+      static_cast<SignalWatch*>(watch)->StartTimer();
+    };
+    fuse_req_interrupt_func(request, on_interrupt, this);
+  }
+
+  bool has_replied() const { return has_replied_; }
+
+ private:
+  static constexpr Duration kCheckInterval = 100ms;
+
+  void StartTimer() {
+    timer_.Start(kCheckInterval, [this] {
+      has_replied_ = HasFatalSignal(GetThread(request_));
+      has_replied_ ? (void)fuse_reply_err(request_, EINTR) : StartTimer();
+    });
+  }
+
+  fuse_req_t request_;
+  Timer timer_;
+  bool has_replied_ = false;
+};
+
+// As RunAndReply, for an operation on the node `id` whose effects `undo` can take back. If the
+// caller is killed, the operation goes on without it. `reply` returns false if the kernel did not
+// take the value.
+template <typename T, typename Reply, typename Undo>
+Detached RunKillably(fuse_req_t request, NodeId id, Async<Result<T>> operation, Reply reply,
+                     Undo undo) {
+  RequestContext& context = GetContext(request);
+  ++context.pending_count;
+  context.file_system.AddReference(id);
+  const SignalWatch watch(request);
+  const Result<T> result = co_await operation;
+  if (result.ok()) {
+    if (watch.has_replied() || !reply(request, *result)) undo(context, *result);
+  } else if (!watch.has_replied()) {
+    ReplyWithStatus(request, result.status());
+  }
+  context.file_system.Forget(id, 1);
+  --context.pending_count;
 }
 
 inline fuse_entry_param ToEntryParameters(const NodeInfo& info) {

@@ -17,6 +17,7 @@
 #include "mount/fuse/caller_state.h"
 #include "mount/fuse/kernel_notifier.h"
 #include "mount/fuse/operations.h"
+#include "mount/fuse/watchdog.h"
 #include "mount/fuse/worker_pool.h"
 #include "runtime/linux/loop/linux_event_loop.h"
 
@@ -107,6 +108,7 @@ class Session final : public Host, private LinuxEventLoop::Watcher {
   bool is_stopping_ = false;
   std::optional<WorkerPool> workers_{std::in_place, kMaxWorkerCount};
   std::optional<KernelNotifier> notifier_;
+  std::optional<Watchdog> watchdog_;
 };
 
 Status Session::Mount() {
@@ -127,6 +129,7 @@ Status Session::Mount() {
     return Status(ErrorCode::kIoError,
                   "cannot mount a FUSE file system at " + QuoteText(options_.mount_point));
   }
+  watchdog_.emplace(options_.mount_point);
   const int descriptor = fuse_session_fd(session_);
   RIDGEWAY_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
   const fuse_custom_io device_functions = CreateDeviceFunctions();

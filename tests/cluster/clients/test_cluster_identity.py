@@ -1,5 +1,6 @@
 """A client belongs to one cluster, although others may have the same credentials."""
 
+import errno
 import json
 import multiprocessing
 import os
@@ -13,6 +14,7 @@ import ridgeway
 import ridgeway.fsspec
 
 from local_cluster import get_program_path, run_program, wait_until
+from mounts import append_bytes, expect_errno, manage_mounts
 
 
 def write_config(cluster, name, ports, force_tcp=False):
@@ -119,6 +121,25 @@ def test_client_follows_only_a_restore_of_its_cluster(create_cluster, start_othe
         list(scan)
     with pytest.raises(ridgeway.UnavailableError, match="only a new client"):
         client.read_garbage()
+
+
+def test_mount_follows_a_restore(create_cluster, start_other_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    cluster.run("mkdir", "--parents", "/data/run")
+    with manage_mounts(cluster, "/data", tmp_path) as create_mount:
+        path = create_mount("--timeout", 8) / "run/file"
+        path.write_bytes(b"saved")
+        writer = open(path, "r+b", 0)
+        cluster.run("backup", cluster.directory / "backup")
+        cluster.kill_all_nodes()
+        run_command(start_other_cluster(cluster, cluster.base_port), "restore",
+                    cluster.directory / "backup")
+        wait_until(lambda: os.path.exists(path), "the mount has followed")
+        writer.write(b"stale")
+        with expect_errno(errno.ESTALE):
+            writer.close()
+        append_bytes(path, b" and new")
+        assert path.read_bytes() == b"saved and new"
 
 
 @pytest.mark.parametrize("pickle_count", [1, 2])

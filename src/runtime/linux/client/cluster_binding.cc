@@ -43,6 +43,8 @@ std::string GetClusterRecordName(const ClusterLabel& label, std::string_view nam
 
 void BindProcessToOneCluster() { is_process_bound = true; }
 
+void UnbindProcessFromCluster() { is_process_bound = false; }
+
 void SharedSurvey::AwaitResult(SeedSurvey::Callback callback) {
   callbacks_.push_back(std::move(callback));
   if (survey_) return;

@@ -16,6 +16,9 @@ namespace ridgeway {
 // changes to another. For a command that opens several clients, such as one for each node.
 void BindProcessToOneCluster();
 
+// Undoes that, before the first client is opened. For a command that runs as long as its host does.
+void UnbindProcessFromCluster();
+
 // Lets the transports of one network that start together share a SeedSurvey.
 class SharedSurvey {
  public:
