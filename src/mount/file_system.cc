@@ -78,6 +78,11 @@ Async<Result<struct statvfs>> FileSystem::GetSpace() {
   co_return space;
 }
 
+bool FileSystem::HasSamePermissions(const struct stat& first, const struct stat& second) {
+  return first.st_mode == second.st_mode && first.st_uid == second.st_uid &&
+         first.st_gid == second.st_gid;
+}
+
 bool FileSystem::IsMissing(const Status& status) {
   return status.code() == ErrorCode::kNotFound || status.code() == ErrorCode::kNotDirectory;
 }

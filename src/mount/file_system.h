@@ -183,6 +183,7 @@ class FileSystem {
   // For how long a lookup stands for the later requests of its system call.
   static constexpr Duration kLookupLifetime = 100ms;
 
+  static bool HasSamePermissions(const struct stat& first, const struct stat& second);
   static bool IsMissing(const Status& status);
   static Status MakeStaleError();
   static Status ToStaleIfMissing(const Status& status);
@@ -271,6 +272,7 @@ class FileSystem {
   LockTable locks_;
   absl::node_hash_map<HandleId, Handle> handles_;
   HandleId last_handle_id_ = 0;
+  uint64_t last_rebase_sequence_ = 0;  // NodeTable's, at the last publication of a former version.
   absl::flat_hash_map<NodeId, std::vector<std::shared_ptr<Event>>> pending_invalidations_;
   // By Entry::id, the failures of publications after the last close. The next Flush returns one.
   absl::flat_hash_map<uint64_t, Status> unreported_errors_;

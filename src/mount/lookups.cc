@@ -77,11 +77,13 @@ Async<Result<NodeInfo>> FileSystem::LookupEntry(NodePointer parent, std::string_
       co_return entry.status();
     }
     const NodePointer current = node && node->file && AdoptEntry(*node, *entry) ? node : nullptr;
-    if (has_published || !HasAppendsInOtherVersion(*entry, current)) {
+    // The reply may also precede a publication of another version that has just ended.
+    if (has_published ||
+        (last_rebase_sequence_ <= sequence && !HasAppendsInOtherVersion(*entry, current))) {
       co_return Register(parent, name, std::move(*entry), requested_at);
     }
     lock.reset();
-    co_await PublishAppends(entry->id, thread);
+    if (HasAppendsInOtherVersion(*entry, current)) co_await PublishAppends(entry->id, thread);
     has_published = true;
     locked = nullptr;
   }

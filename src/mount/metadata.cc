@@ -128,6 +128,8 @@ Async<Status> FileSystem::UpdateMetadata(NodePointer node, const UpdateBuilder& 
     co_return Status();
   }
   if (node->is_unlinked) co_return MakeStaleError();
+  const bool is_by_path = !node->file && !node->entry.is_directory() &&
+                          loop_.Now() - node->refreshed_at < kLookupLifetime;
   if (!node->file && node->parent) {
     RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(node->parent, loop_.Now()));
   }
@@ -142,11 +144,16 @@ Async<Status> FileSystem::UpdateMetadata(NodePointer node, const UpdateBuilder& 
       entry = co_await ReadConflictingEntry(Target(node), history);
     }
     if (!entry.ok()) co_return ToStaleIfMissing(entry.status());
-    if (!node->parent && entry->is_directory()) node->entry.id = entry->id;  // It follows its path.
-    if (entry->id != node->entry.id) co_return MakeStaleError();
+    if (!node->parent && entry->is_directory()) base.id = node->entry.id = entry->id;
+    // A call by path goes on with a replacement of the file, if the kernel's check covers that.
+    if (!is_applied && entry->id != base.id &&
+        !(is_by_path && HasSamePermissions(Describe(*node).attributes,
+                                           Describe(Node{.entry = *entry}).attributes))) {
+      co_return MakeStaleError();
+    }
     base = std::move(*entry);
     // Metadata does not depend on the contents, so a node of a former version keeps its own.
-    if (!AdoptEntry(*node, base)) nodes_.MarkStale(*node);
+    if (!AdoptEntry(*node, base) && base.id == node->entry.id) nodes_.MarkStale(*node);
     if (is_applied) co_return Status();
   }
 }

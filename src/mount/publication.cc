@@ -108,6 +108,7 @@ Async<Status> FileSystem::Publish(NodePointer node, PartialAppendPolicy policy) 
     draft_status = co_await ContinueDraft(node, *publication);
   }
   nodes_.RecordChange(*node);
+  if (publication->is_rebased) last_rebase_sequence_ = nodes_.sequence();
   if (!draft_status.ok()) {
     spdlog::error("cannot store {}: {}", QuoteText(calls_.GetPath(Target(node))),
                   (entry.ok() ? draft_status : entry.status()).ToString());

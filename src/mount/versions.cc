@@ -15,11 +15,6 @@ bool HasUnpublishedAppends(const Node& node) {
   return node.file && node.file->is_dirty && node.file->change_kind == ChangeKind::kAppends;
 }
 
-bool HasSamePermissions(const struct stat& first, const struct stat& second) {
-  return first.st_mode == second.st_mode && first.st_uid == second.st_uid &&
-         first.st_gid == second.st_gid;
-}
-
 }  // namespace
 
 std::shared_ptr<Contents> FileSystem::CreateContents(const Entry& entry) const {

@@ -52,14 +52,15 @@ def is_mounted(path):
 
 
 class Mount:
-    def __init__(self, config_path, path, arguments):
+    def __init__(self, config_path, path, arguments, command_prefix=()):
         self.path = path
         self.log_path = path.with_suffix(".log")
         path.mkdir()
         with open(self.log_path, "w") as log:
             self.process = subprocess.Popen(
-                ["timeout", "--signal", "KILL", str(MOUNT_TIMEOUT_S), get_program_path("ridgeway"),
-                 "mount", path, "--foreground", "--config", config_path, *map(str, arguments)],
+                ["timeout", "--signal", "KILL", str(MOUNT_TIMEOUT_S), *command_prefix,
+                 get_program_path("ridgeway"), "mount", path, "--foreground",
+                 "--config", config_path, *map(str, arguments)],
                 stderr=log, stdin=subprocess.DEVNULL, start_new_session=True)
         self.is_killed = False
 
@@ -101,11 +102,13 @@ def manage_mounts(cluster, root_path, tmp_path):
     require_fuse()
     numbers = itertools.count()
     with contextlib.ExitStack() as stack:
-        def create(*arguments, store=tmp_path / "objects", config_path=cluster.config_path):
+        def create(*arguments, store=tmp_path / "objects", config_path=cluster.config_path,
+                   command_prefix=()):
             arguments += ("--root", root_path) + (("--object-store", store) if store else ())
             if "--timeout" not in arguments:
                 arguments += ("--timeout", 60)
-            mount = Mount(config_path, tmp_path / f"mount-{next(numbers)}", arguments)
+            mount = Mount(config_path, tmp_path / f"mount-{next(numbers)}", arguments,
+                          command_prefix)
             stack.callback(mount.close)
             mount.wait_until_mounted()
             return mount

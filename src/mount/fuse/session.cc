@@ -79,7 +79,7 @@ class Session final : public Host, private LinuxEventLoop::Watcher {
 
   void InvalidateAttributes(NodeId id) override {
     // Without a range of pages, it waits for no lock. It fails if the kernel has no such inode.
-    if (session_ != nullptr) fuse_lowlevel_notify_inval_inode(session_, id, -1, 0);
+    if (is_connected_) fuse_lowlevel_notify_inval_inode(session_, id, -1, 0);
   }
 
   void InvalidatePages(NodeId id, uint64_t offset, Task done) override {
@@ -105,6 +105,7 @@ class Session final : public Host, private LinuxEventLoop::Watcher {
   fuse_session* session_ = nullptr;
   fuse_buf buffer_{};
   Status status_;
+  bool is_connected_ = false;
   bool is_stopping_ = false;
   std::optional<WorkerPool> workers_{std::in_place, kMaxWorkerCount};
   std::optional<KernelNotifier> notifier_;
@@ -140,6 +141,7 @@ Status Session::Mount() {
 }
 
 Status Session::Serve() {
+  is_connected_ = true;
   notifier_.emplace(loop_, *session_, [this] { loop_.Post([] {}); });
   loop_.RunUntil([this] { return is_stopping_; });
   notifier_->Stop();
@@ -161,9 +163,10 @@ void Session::OnReady(uint32_t) {
   for (int count = 0; count < kMaxRequestsPerPoll; ++count) {
     const int result = fuse_session_receive_buf(session_, &buffer_);
     if (result == -EAGAIN || result == -EINTR) return;
-    if (result <= 0) {  // 0 after an unmount.
+    if (result <= 0) {  // 0 after an unmount, or ECONNABORTED if that overlaps the read.
       errno = -result;
-      if (result < 0) status_ = MakeSystemError("read", "/dev/fuse");
+      if (result < 0 && errno != ECONNABORTED) status_ = MakeSystemError("read", "/dev/fuse");
+      is_connected_ = false;
       return Stop();
     }
     fuse_session_process_buf(session_, &buffer_);

@@ -158,6 +158,28 @@ def test_killed_overwrite_keeps_the_earlier_writes_of_another_process(mount, oth
     assert (other_mount / "log").read_bytes() == b"one two"
 
 
+@pytest.mark.xfail(strict=True, reason="the kernel does not pass syncfs on to a FUSE mount")
+def test_syncfs_publishes_open_files(mount, other_mount):
+    with open(mount / "file", "wb", 0) as file:
+        file.write(b"data")
+        assert LIBC.syncfs(file.fileno()) == 0
+        assert (other_mount / "file").read_bytes() == b"data"
+
+
+@pytest.mark.xfail(strict=True, reason="only /proc tells a kill from a close")
+def test_killed_overwrite_outside_the_pid_namespace_of_the_mount(create_mount, other_mount):
+    prefix = ["unshare", "--pid", "--fork", "--kill-child"]
+    if subprocess.run([*prefix, "true"]).returncode != 0:
+        pytest.skip("needs process namespaces")
+    mount = create_mount(command_prefix=prefix)
+    (mount / "file").write_bytes(b"former")
+    with FileProcess() as process:
+        process.run_call("open", str(mount / "file"), os.O_WRONLY | os.O_TRUNC)
+    data = (other_mount / "file").read_bytes()
+    mount.kill()
+    assert data == b"former"
+
+
 def test_unmount_stores_the_writes_of_mappings(mount, other_mount):
     names = [str(index) for index in range(400)]
     subprocess.run([sys.executable, "-c", f"""

@@ -229,6 +229,42 @@ TEST(FileSystemTest, AllConcurrentCallersWaitForTheRefreshOfADirectory) {
   for (const auto& call : calls) EXPECT_EQ(mount.Wait(call)->attributes.st_mode, S_IFDIR | 0700);
 }
 
+TEST(FileSystemTest, CallByPathChangesAReplacementOnlyIfItHasTheSamePermissions) {
+  Scenario scenario;
+  MemoryStore store;
+  SimulatedMount mount(scenario, store);
+  SimulatedMount other(scenario, store);
+  other.CreateOpenFile(kRootNodeId, "file");
+  for (const int expected_error : {0, ESTALE}) {  // The first call changes the mode.
+    other.CreateOpenFile(kRootNodeId, "new");
+    const NodeId file = mount.Find(kRootNodeId, "file");
+    ASSERT_TRUE(other.Run(other->Rename(kRootNodeId, "new", kRootNodeId, "file", true)).ok());
+    EXPECT_EQ(ToErrorNumber(mount.Run(mount->ChangeMetadata(file, {{.mode = 0600}})).status()),
+              expected_error);
+    EXPECT_EQ(other->GetAttributes(other.Find(kRootNodeId, "file")).mode,
+              expected_error == 0 ? 0600 : 0644);
+  }
+}
+
+TEST(FileSystemTest, LookupThatOverlapsThePublicationOfAFormerVersionSeesItsAppend) {
+  Scenario scenario;
+  scenario.Create("/log");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store);
+  SimulatedMount other(scenario, store);
+  const HandleId file = mount.OpenFile("log", kAppendOnly);
+  ASSERT_TRUE(other.Run(other.Append("log", "-")).ok());
+  for (uint64_t offset = 0; offset < 100; ++offset) {
+    ASSERT_TRUE(mount.Run(mount->Write(file, {offset, "x", true})).ok());
+    const auto flush = mount.Start(mount->Flush(file));
+    std::vector<Pending<Result<NodeInfo>>> lookups(10);
+    for (auto& lookup : lookups) lookup = mount.Start(mount->Lookup(kRootNodeId, "log"), 5ms);
+    ASSERT_TRUE(mount.Wait(flush).ok());
+    for (const auto& lookup : lookups)
+      ASSERT_EQ(mount.Wait(lookup)->attributes.st_size, offset + 2);
+  }
+}
+
 TEST(FileSystemTest, ConflictsOfAnAppendRepeatNoCopy) {
   Scenario scenario;
   scenario.Create("/log");
