@@ -39,15 +39,26 @@ Namespace::Namespace(ShardId shard, uint64_t hash_seed, const pb::NamespaceState
 }
 
 pb::NamespaceState Namespace::SaveState() const {
-  pb::NamespaceState state;
-  for (const Partition* partition : partitions_.FindBelow("/")) {
+  pb::NamespaceState state = SaveStateWithoutPartitions();
+  for (const Partition* partition : ListSavedPartitions()) {
     *state.add_partitions() = partition->ToProto(shard_);
   }
+  return state;
+}
+
+std::vector<const Partition*> Namespace::ListSavedPartitions() const {
+  const std::vector<Partition*> routed = partitions_.FindBelow("/");
+  std::vector<const Partition*> partitions(routed.begin(), routed.end());
   for (const Partition* partition : partitions_.FindBelow(kTrashPath)) {
     // A root that was never used is implied, as in the state of a release without the trash.
     if (last_trash_number_ == 0 && partition->directory_id == GetTrashRootId(shard_)) continue;
-    *state.add_partitions() = partition->ToProto(shard_);
+    partitions.push_back(partition);
   }
+  return partitions;
+}
+
+pb::NamespaceState Namespace::SaveStateWithoutPartitions() const {
+  pb::NamespaceState state;
   state.set_last_trash_number(last_trash_number_);
   *state.mutable_trash_timestamps() = trash_timestamps_;
   for (const auto& [directory_id, forwarding] : forwardings_) {

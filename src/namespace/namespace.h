@@ -60,6 +60,9 @@ class Namespace {
             const EntryTree& tree);
 
   pb::NamespaceState SaveState() const;
+  // The two parts of SaveState.
+  std::vector<const Partition*> ListSavedPartitions() const;
+  pb::NamespaceState SaveStateWithoutPartitions() const;
 
   ShardId shard() const { return shard_; }
   uint64_t hash_seed() const { return hash_seed_; }

@@ -46,8 +46,9 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   // Runs `done` once the state has every entry that was committed before this call, or on failure.
   void ConfirmRead(absl::AnyInvocable<void(bool is_confirmed)> done);
 
-  // Above ReplicaContext::max_pinned_bytes, drops the oldest cut. Its backup or check then fails.
+  // See the methods of CutStore.
   void DropLargeCuts();
+  pb::OpenCuts DescribeCuts() const;
 
   // From the applied state, without a read confirmation.
   pb::ShardSummary GetSummary() const;

@@ -42,6 +42,10 @@ struct ReplicaContext {
   uint64_t max_pinned_bytes = MemoryBudget::kUnlimitedBytes;
   uint64_t pinned_reserve_bytes = 0;
 
+  // For the images of the cuts, without their pages: those of scans, and all together.
+  uint64_t max_scan_image_bytes = MemoryBudget::kUnlimitedBytes;
+  uint64_t max_image_bytes = MemoryBudget::kUnlimitedBytes;
+
   // What applied entries may still add to the state. A follower applies none while it is negative.
   mutable int64_t state_allowance_bytes = MemoryBudget::kUnlimitedBytes;
 

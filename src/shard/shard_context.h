@@ -27,6 +27,9 @@ struct ShardContext {
 
   // Calls CommandRunner::RaiseFeatureVersion if the replica leads.
   std::function<void(uint32_t)> raise_feature_version = [](uint32_t) {};
+
+  // See CutStore::DropAllScans.
+  std::function<void()> drop_all_scans = [] {};
 };
 
 }  // namespace ridgeway
