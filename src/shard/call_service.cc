@@ -140,7 +140,8 @@ bool StartsLoggedWork(const pb::ShardRequest& request) {
     return !admin.has_describe() && !admin.has_list_quotas_after() && !admin.has_repair();
   }
   return request.command().has_prepare() || request.garbage().command().has_acknowledge() ||
-         request.quota().has_set() || request.quota().has_clears();
+         request.verification().has_begin() || request.quota().has_set() ||
+         request.quota().has_clears();
 }
 
 std::string EncodeFullLogReply(const pb::ShardRequest& request, ShardId shard) {
@@ -174,6 +175,8 @@ void CallService::HandleCall(pb::ShardRequest request, raft::CallCallback respon
     return respond(std::string_view(EncodeFullLogReply(request, context_.state.shard())));
   }
   if (request.has_garbage()) return garbage_.HandleRequest(request.garbage(), std::move(respond));
+  if (request.has_verification())
+    return verification_.HandleRequest(request.verification(), ToReplyCallback(std::move(respond)));
   if (QuotaService::IsQuotaCall(request))
     return quotas_.HandleCall(request, ToReplyCallback(std::move(respond)));
   if (!request.has_command() && !request.has_purge_trash() &&
@@ -384,6 +387,8 @@ void CallService::BeginCut(const pb::BeginCutRequest& request, ShardReplyCallbac
     return respond(MakeAdminError(ErrorCode::kInvalidArgument,
                                   fmt::format("{} is not a shard count", request.shard_count())));
   }
+  if (request.verifies_garbage() && context_.state.feature_version < kVerifiedGarbageFeatureVersion)
+    return respond(MakeAdminError(ErrorCode::kUnavailable, "its feature version has yet to rise"));
   if (request.has_scan_owner() &&
       !HasScanSlot(waiting_scan_owners_.count(request.scan_owner()), waiting_scan_owners_.size()))
     return respond(MakeAdminError(ErrorCode::kUnavailable, "too many scans wait for their cuts"));

@@ -7,6 +7,7 @@
 #include "shard/coordination/prepare_queue.h"
 #include "shard/cut/scan_cuts.h"
 #include "shard/garbage/garbage_service.h"
+#include "shard/garbage/verification_service.h"
 #include "shard/quota/quota_service.h"
 #include "shard/read_barrier.h"
 #include "shard/transaction/coordinator.h"
@@ -32,11 +33,13 @@ class CallService {
         writes_(writes),
         observe_rename_(std::move(observe_rename)),
         garbage_(context, read_barrier, commands),
+        verification_(context, read_barrier, commands),
         quotas_(context, read_barrier, commands) {}
 
   void HandleCall(pb::ShardRequest request, raft::CallCallback respond);
 
   QuotaService& quotas() { return quotas_; }
+  VerificationService& verification() { return verification_; }
 
  private:
   ShardReplyCallback ToReplyCallback(raft::CallCallback respond) const;
@@ -59,6 +62,7 @@ class CallService {
   WriteService& writes_;
   const RenameObserver observe_rename_;
   GarbageService garbage_;
+  VerificationService verification_;
   QuotaService quotas_;
   PrepareQueue prepares_{context_, commands_};
   PacedQueue scan_cuts_{context_.loop, kScanCutInterval};

@@ -198,6 +198,10 @@ struct Replica::Components {
       if (is_pinned) cuts.Pin(state.last_intent_id, state);
       cuts.RecordPinResult(index, is_pinned ? state.last_intent_id : 0);
     }
+    if (leader && command.prepare().subtree().verifies_garbage() &&
+        state.last_intent_id != last_intent_id) {
+      leader->calls.verification().PinImage(state.last_intent_id);
+    }
     if (command.has_garbage()) state.garbage_attribution.RemoveCollected(GetGarbageHeader());
     if (command.has_watermark_us()) watermark_clock.OnWatermarkChanged();
     if (offline_leader) return CompleteOfflineCommand(result);

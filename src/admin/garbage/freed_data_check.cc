@@ -54,7 +54,11 @@ Status CheckNothingWasDelivered(const pb::GarbagePositions& positions, const Gar
   for (const pb::GarbageReply& queue : queues) {
     const uint64_t position =
         is_same_cluster ? GetShardValue(positions.next_sequences(), queue.shard()) : 0;
-    if (queue.header().deliverable_end() <= position) continue;
+    // A verified entry no longer keeps another shard from delivering a duplicate of it.
+    const pb::GarbageQueueHeader& header = queue.header();
+    const uint64_t verified_end =
+        IsBugInjected("restore_ignores_verification") ? 0 : header.max_due_end();
+    if (std::max(header.deliverable_end(), verified_end) <= position) continue;
     return MakeRefusal(
         fmt::format("shard {} has delivered garbage that is newer than the backup", queue.shard()));
   }

@@ -214,7 +214,7 @@ void ControlService::OrderShardSteps(const pb::ControlRequest& request, Duration
 
 void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration timeout,
                                      DoneCallback done) {
-  const GarbageGateway garbage{dependencies_.caller, dependencies_.copy,
+  const GarbageGateway garbage{loop_, dependencies_.caller, dependencies_.copy,
                                dependencies_.copy.GetShardCount(), dependencies_.cluster_id};
   if (const ShardId shard = std::max(request.relay().shard(), request.migrate().destination());
       shard > garbage.shard_count) {
@@ -238,7 +238,7 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
     case pb::ControlRequest::kGarbage:
       return garbage.ForwardRequest(request.garbage(), std::move(done));
     case pb::ControlRequest::kReadGarbage:
-      return garbage.ReadBatch(request.read_garbage(), loop_.GenerateRandom(), std::move(done));
+      return garbage.ReadBatch(request.read_garbage(), timeout, std::move(done));
     case pb::ControlRequest::kAcknowledgeGarbage:
       return garbage.AcknowledgeBatch(request.acknowledge_garbage(), std::move(done));
     case pb::ControlRequest::kQuota:

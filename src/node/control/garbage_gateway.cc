@@ -1,6 +1,7 @@
 #include "node/control/garbage_gateway.h"
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 
 #include "base/errors.h"
@@ -14,6 +15,11 @@ namespace {
 
 // A probe and a read fit into one attempt of the client.
 constexpr Duration kShardTimeout = 800ms;
+
+// Of the wait for a verification, likewise.
+constexpr Duration kMaxVerificationWait = 1500ms;
+// With less time than this, a client's retry could end in a timeout instead of an empty batch.
+constexpr Duration kMinRetryTime = 2s;
 
 constexpr size_t kMaxRequestBytes = 8 << 10;
 
@@ -90,32 +96,77 @@ Status MakeUnknownShardError(ShardId shard) {
   return Status(ErrorCode::kUnavailable, fmt::format("this node does not know shard {}", shard));
 }
 
+// `done` gets the coordinator's reply after at most `wait_time`, or the reason why there is none.
+void AwaitVerification(const GarbageGateway& gateway, Duration wait_time,
+                       absl::AnyInvocable<void(const Result<pb::VerificationReply>&)> done) {
+  pb::ShardRequest call;
+  call.mutable_verification()->set_wait_ms(wait_time / 1ms);
+  *call.mutable_history() = DescribeCall(gateway.cluster, kFirstShard);
+  auto on_reply = [done = std::move(done)](const Result<std::string_view>& bytes) mutable {
+    const Result<pb::ShardReply> reply = ParseCallReply<pb::ShardReply>(bytes);
+    if (reply.ok() && reply->outcome() == pb::ShardReply::OK) return done(reply->verification());
+    done(Status(ErrorCode::kUnavailable,
+                fmt::format("the due locations are not verified yet: {}",
+                            reply.ok() ? reply->message() : reply.status().message())));
+  };
+  gateway.caller.Call(kFirstShard, call.SerializeAsString(), PeerPriority::kUrgent,
+                      wait_time + kShardTimeout, std::move(on_reply));
+}
+
+// One request of a client.
+struct BatchRequest {
+  uint32_t limit = 0;
+  TimePoint wait_deadline;  // For a verification.
+  TimePoint deadline;       // The client's.
+  GarbageGateway::Callback done;
+};
+
 // Probes each shard first, and reserves its part of the limit, so that no read is discarded.
 class BatchReader : public std::enable_shared_from_this<BatchReader> {
  public:
-  BatchReader(const GarbageGateway& gateway, uint32_t limit, uint32_t first_index,
-              GarbageGateway::Callback done)
+  BatchReader(const GarbageGateway& gateway, BatchRequest request)
       : gateway_(gateway),
-        first_index_(first_index),
-        unreserved_count_(limit),
-        done_(std::move(done)) {
+        request_(std::move(request)),
+        first_index_(gateway.loop.GenerateRandom() % gateway.shard_count),
+        unreserved_count_(request_.limit) {
     reply_.mutable_garbage_batch()->mutable_receipt()->set_cluster_id(gateway.cluster_id);
   }
 
   void Advance() {
-    if (!done_) return;
+    if (is_finished_) return;
     for (; unreserved_count_ > 0 && probed_count_ < gateway_.shard_count &&
            open_probe_count_ + open_read_count_ < window_size_;
          ++probed_count_) {
       ProbeShard(kFirstShard + (first_index_ + probed_count_) % gateway_.shard_count);
     }
     if (open_read_count_ > 0 || (open_probe_count_ > 0 && unreserved_count_ > 0)) return;
-    GarbageGateway::Callback done = std::exchange(done_, nullptr);
-    if (reply_.garbage_batch().receipt().ranges().empty() && !failure_.ok()) return done(failure_);
-    done(std::move(reply_));
+    is_finished_ = true;
+    const bool is_empty = reply_.garbage_batch().receipt().ranges().empty();
+    if (is_empty && !failure_.ok()) return request_.done(failure_);
+    if (is_empty && needs_verification_) {
+      return AwaitVerification(
+          gateway_, std::max<Duration>(request_.wait_deadline - gateway_.loop.Now(), 0ns),
+          std::bind_front(&BatchReader::OnVerificationReply, shared_from_this()));
+    }
+    // A batch that is never acknowledged must hold back no later location.
+    if (needs_verification_) AwaitVerification(gateway_, 0ns, [](const auto&) {});
+    request_.done(std::move(reply_));
   }
 
  private:
+  void OnVerificationReply(const Result<pb::VerificationReply>& reply) {
+    if (!reply.ok()) return request_.done(reply.status());
+    if (reply->is_suspended()) return request_.done(std::move(reply_));
+    const TimePoint now = gateway_.loop.Now();
+    if (!reply->is_pending() && now < request_.wait_deadline)
+      return std::make_shared<BatchReader>(gateway_, std::move(request_))->Advance();
+    if (now + std::max<Duration>(reply->expected_wait_ms() * 1ms, kMinRetryTime) >
+        request_.deadline) {
+      return request_.done(std::move(reply_));
+    }
+    request_.done(Status(ErrorCode::kUnavailable, "the due locations are being verified"));
+  }
+
   void SendRead(ShardId shard, uint32_t limit,
                 absl::AnyInvocable<void(const pb::GarbageReply&)> handler) {
     pb::GarbageRequest request;
@@ -137,6 +188,7 @@ class BatchReader : public std::enable_shared_from_this<BatchReader> {
       if (reply.max_known_shard() > gateway_.shard_count) {
         failure_ = MakeUnknownShardError(reply.max_known_shard());
       }
+      needs_verification_ |= reply.needs_verification();
       window_size_ = std::min(window_size_ + 2, kMaxWindowSize);
       const uint32_t count = std::min(reply.deliverable_count(), unreserved_count_);
       if (count > 0) ReadShard(reply.shard(), count);
@@ -166,6 +218,7 @@ class BatchReader : public std::enable_shared_from_this<BatchReader> {
   }
 
   const GarbageGateway gateway_;
+  BatchRequest request_;
   const uint32_t first_index_;
   uint32_t unreserved_count_;
   uint32_t window_size_ = kMinWindowSize;
@@ -174,7 +227,8 @@ class BatchReader : public std::enable_shared_from_this<BatchReader> {
   uint32_t open_read_count_ = 0;
   pb::ControlReply reply_;
   Status failure_;
-  GarbageGateway::Callback done_;
+  bool needs_verification_ = false;
+  bool is_finished_ = false;
 };
 
 }  // namespace
@@ -220,12 +274,15 @@ void GarbageGateway::ForwardRequest(const pb::GarbageRequest& request, Callback 
              });
 }
 
-void GarbageGateway::ReadBatch(uint32_t limit, uint64_t random_bits, Callback done) const {
+void GarbageGateway::ReadBatch(uint32_t limit, Duration timeout, Callback done) const {
   if (limit == 0) return done(MakeArgumentError("limit is 0; it must be positive"));
   if (shard_count == 0) return done(MakeUnknownShardError(kFirstShard));
-  std::make_shared<BatchReader>(*this, std::min(limit, kMaxBatchLocationCount),
-                                random_bits % shard_count, std::move(done))
-      ->Advance();
+  const TimePoint now = loop.Now();
+  BatchRequest request{.limit = std::min(limit, kMaxBatchLocationCount),
+                       .wait_deadline = now + std::min(timeout * 2 / 3, kMaxVerificationWait),
+                       .deadline = now + timeout,
+                       .done = std::move(done)};
+  std::make_shared<BatchReader>(*this, std::move(request))->Advance();
 }
 
 void GarbageGateway::AcknowledgeBatch(const pb::GarbageReceipt& receipt, Callback done) const {

@@ -7,6 +7,7 @@
 #include "protocol/control.pb.h"
 #include "raft/group_caller.h"
 #include "routing/cluster_view.h"
+#include "runtime/event_loop.h"
 #include "runtime/principal.h"
 
 namespace ridgeway {
@@ -23,15 +24,19 @@ struct GarbageGateway {
   // A shard that does not answer gets a reply with the error unavailable.
   void ForwardRequest(const pb::GarbageRequest& request, Callback done) const;
 
-  // Asks the shards in a circle, from the one that `random_bits` selects, until the batch is full.
+  // Asks the shards in a circle, from a random one, until the batch is full.
   // Fails with unavailable if the batch is empty and a shard did not answer.
-  void ReadBatch(uint32_t limit, uint64_t random_bits, Callback done) const;
+  //
+  // Asks for a verification if a shard needs one, and waits for it while the batch is empty. Then
+  // it fails with unavailable if the client's retry within `timeout` can get the locations.
+  void ReadBatch(uint32_t limit, Duration timeout, Callback done) const;
 
   void AcknowledgeBatch(const pb::GarbageReceipt& receipt, Callback done) const;
 
   // Fails with unavailable unless every shard answers, and none knows of one above `shard_count`.
   void ConfirmShardCount(Callback done) const;
 
+  EventLoop& loop;
   raft::GroupCaller& caller;
   const ClusterView& cluster;
   ShardId shard_count = 0;

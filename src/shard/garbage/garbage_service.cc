@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "base/attribute_block.h"
+#include "base/check.h"
 #include "base/coverage.h"
 #include "base/errors.h"
 #include "base/injected_bug.h"
 #include "protocol/garbage_messages.h"
+#include "shard/garbage/queue_pages.h"
 #include "shard/known_shards.h"
 #include "shard/recovery/suspension.h"
 
@@ -59,39 +61,6 @@ pb::GarbageReply MakeNoTimeBoundsReply() {
   return MakeErrorReply(
       static_cast<uint32_t>(ErrorCode::kUnavailable),
       "the leader cannot measure the garbage delay: no other host's clock answers");
-}
-
-// `Queue` is GarbageQueue or CandidateQueue.
-template <typename Queue>
-pb::SequenceRange FindQueuePage(const Queue& queue, const EntryTree& tree, uint64_t first,
-                                uint64_t end) {
-  pb::SequenceRange page;
-  queue.Scan(first, end, tree, [&](uint64_t sequence, std::span<const Location>) {
-    page.set_first(sequence);
-    page.set_end(std::min(end, sequence + kMaxGarbagePageSize));
-    return false;
-  });
-  return page;
-}
-
-template <typename Queue>
-pb::GarbageReply ReadQueuePage(const Queue& queue, const EntryTree& tree,
-                               const pb::SequenceRange& page, size_t limit) {
-  pb::GarbageReply reply;
-  pb::SequenceRange* range = nullptr;
-  queue.Scan(page.first(), page.end(), tree,
-             [&](uint64_t sequence, std::span<const Location> locations) {
-               const size_t count = std::min(locations.size(), limit);
-               AppendLocations(locations.first(count), *reply.mutable_locations());
-               if (range == nullptr || range->end() != sequence) {
-                 range = reply.add_ranges();
-                 range->set_first(sequence);
-               }
-               range->set_end(sequence + count);
-               limit -= count;
-               return limit > 0;
-             });
-  return reply;
 }
 
 void SendReply(const pb::GarbageReply& reply, raft::CallCallback& respond) {
@@ -178,6 +147,7 @@ void GarbageService::HandleConfirmedRead(const pb::GarbageRequest& request,
 
   const pb::GarbageReply reply = ReadPage(FindDeliverablePage(), request.read_limit());
   if (!reply.ranges().empty()) cursor_ = reply.ranges().rbegin()->end();
+  RIDGEWAY_CHECK(reply.ranges().empty() || cursor_ <= GetVerifiedEnd());
   delivered_end_ = std::max(delivered_end_, cursor_);
   // New locations must not keep an unacknowledged batch waiting for ever.
   if (GetSize(FindPage(cursor_, GetReadableEnd())) == 0) cursor_ = 0;
@@ -192,7 +162,7 @@ void GarbageService::StartProbe(raft::CallCallback respond) {
     // The applied index includes the command only after this callback.
     timer_.Start(0ns, [this] { AnswerProbes(); });
   };
-  const uint64_t due_end = GetDueEnd();
+  const uint64_t due_end = std::min(GetDueEnd(), GetVerifiedEnd());
   if (due_end <= queue().header().deliverable_end() || queue().is_suspended() || is_page_full ||
       IsVoterOverdue()) {
     return wait({});
@@ -202,14 +172,17 @@ void GarbageService::StartProbe(raft::CallCallback respond) {
   commands_.Run(command, std::move(wait));
 }
 
-uint64_t GarbageService::GetDueEnd() const {
-  const ClusterTime& time = context_.node.time;
-  const TimePoint now = context_.loop.Now();
-  return queue().GetDueEnd(time.GetIssueTimeUs(now),
-                           time.GetWallTimeBounds(now)
-                                   .value_or(TimeBounds())
-                                   .GetExpiryTime(queue().header().settings().delay_s() * 1s) /
-                               1us);
+uint64_t GarbageService::GetDueEnd() const { return ComputeDueEnd(context_); }
+
+uint64_t GarbageService::GetReadableEnd() const {
+  const uint64_t end = std::min(replicated_end_, GetVerifiedEnd());
+  return IsBugInjected("backlog_keeps_old_garbage_delay") ? end : std::min(end, GetDueEnd());
+}
+
+uint64_t GarbageService::GetVerifiedEnd() const {
+  return context_.state.feature_version >= kVerifiedGarbageFeatureVersion
+             ? queue().header().verified_end()
+             : queue().header().next_sequence();
 }
 
 bool GarbageService::LacksTimeBounds() const {
@@ -227,6 +200,10 @@ void GarbageService::AnswerProbes() {
     pb::GarbageReply reply = LacksTimeBounds() ? MakeNoTimeBoundsReply() : pb::GarbageReply();
     reply.set_max_known_shard(FindMaxKnownShard(context_));
     reply.set_deliverable_count(GetSize(FindDeliverablePage()));
+    // Also if a verification has ended during the probe, which the gateway then repeats.
+    reply.set_needs_verification(context_.state.feature_version >= kVerifiedGarbageFeatureVersion &&
+                                 !queue().is_suspended() && !IsVoterOverdue() &&
+                                 GetSize(FindPage(GetReadableEnd(), GetDueEnd())) > 0);
     SendReply(reply, respond);
   }
   if (!probes_.empty()) timer_.Start(kVoterPollInterval, [this] { AnswerProbes(); });
@@ -254,8 +231,7 @@ pb::SequenceRange GarbageService::FindPage(uint64_t first, uint64_t end) const {
 
 pb::SequenceRange GarbageService::FindDeliverablePage() const {
   if (queue().is_suspended() && !IsBugInjected("garbage_ignores_suspension")) return {};
-  const uint64_t end =
-      IsBugInjected("backlog_keeps_old_garbage_delay") ? replicated_end_ : GetReadableEnd();
+  const uint64_t end = GetReadableEnd();
   pb::SequenceRange page = FindPage(cursor_, end);
   if (GetSize(page) == 0) page = FindPage(0, end);
   if (page.first() < delivered_end_) page.set_end(std::min(page.end(), delivered_end_));

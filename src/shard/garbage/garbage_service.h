@@ -10,10 +10,10 @@ namespace ridgeway {
 
 // Answers pb::GarbageRequest on a shard's leader.
 //
-// A probe logs which locations have become deliverable. Reads return them once every voter has that
-// entry, so any survivor of a lost majority knows what may have been freed. Successive reads return
-// successive locations and start again after the last one. So parallel readers share a backlog, and
-// the batch of a failed reader needs no lease.
+// A probe logs which verified locations have become deliverable. Reads return them once every voter
+// has that entry, so any survivor of a lost majority knows what may have been freed. Successive
+// reads return successive locations and start again after the last one. So parallel readers share a
+// backlog, and the batch of a failed reader needs no lease.
 class GarbageService {
  public:
   GarbageService(const ShardContext& context, ReadBarrier& read_barrier, CommandRunner& commands)
@@ -35,8 +35,11 @@ class GarbageService {
   void HandleConfirmedRead(const pb::GarbageRequest& request, raft::CallCallback respond);
   void StartProbe(raft::CallCallback respond);
   uint64_t GetDueEnd() const;
-  // The delay may have been raised since a probe made locations deliverable.
-  uint64_t GetReadableEnd() const { return std::min(replicated_end_, GetDueEnd()); }
+  // Below kVerifiedGarbageFeatureVersion, all entries count as verified.
+  uint64_t GetVerifiedEnd() const;
+  // The delay may have been raised, or the verification reset, since a probe made locations
+  // deliverable.
+  uint64_t GetReadableEnd() const;
   // True if it is unknown whether a queued location is due.
   bool LacksTimeBounds() const;
   void AnswerProbes();

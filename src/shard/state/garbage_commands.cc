@@ -155,7 +155,11 @@ CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& c
       queue.AddTimestamp(command.add_timestamp());
       break;
     case pb::GarbageCommand::kRaiseDeliverableEnd:
-      queue.RaiseDeliverableEnd(command.raise_deliverable_end());
+      // A reset may have preceded the command in the log.
+      queue.RaiseDeliverableEnd(
+          state.feature_version >= kVerifiedGarbageFeatureVersion
+              ? std::min(command.raise_deliverable_end(), queue.header().verified_end())
+              : command.raise_deliverable_end());
       break;
     case pb::GarbageCommand::kBeginVerification:
       return ApplyBeginVerification(queue, command.begin_verification());

@@ -161,11 +161,21 @@ bool ViolatesSeal(const Namespace& name_space, const pb::SubtreeIntent& subtree)
          !IsBugInjected("removal_ignores_nested_seal");
 }
 
+bool HasHandover(const ShardState& state) {
+  return std::ranges::any_of(state.name_space.partitions().FindBelow("/"),
+                             [](const Partition* partition) { return partition->outgoing.held; });
+}
+
 CommandResult CheckSubtree(const ShardState& state, const pb::Intent& intent, bool is_new) {
   if (auto conflict = is_new ? FindSubtreeConflict(state, intent) : std::nullopt) {
     return CommandResult::FromConflict(std::move(*conflict));
   }
   const pb::SubtreeIntent& subtree = intent.subtree();
+  // Verifications are frequent, and each would cancel a migration that has copied all its entries.
+  if (is_new && subtree.verifies_garbage() && HasHandover(state)) {
+    RIDGEWAY_COVER("garbage.verification_meets_handover");
+    return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
+  }
   if (subtree.action() == pb::SubtreeIntent::DESTROY_IF_EMPTY &&
       !IsBugInjected("skip_fragment_empty_check")) {
     for (const Partition* partition : state.name_space.partitions().FindBelow(subtree.prefix())) {

@@ -117,6 +117,7 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb
   pin.set_lifetime_ms(3 * monitor_.GetStepTimeout() / 1ms);
   if (request.has_scan_owner()) pin.set_scan_owner(request.scan_owner());
   pin.set_keeps_no_image(request.keeps_no_image());
+  pin.set_verifies_garbage(request.verifies_garbage());
   if (IsSubtreePin(pin)) {
     StartSubtree(std::move(pin),
                  ListScanRootHints(context.state.name_space, context.node.cluster, path));

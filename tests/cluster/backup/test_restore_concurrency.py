@@ -106,7 +106,8 @@ def test_latest_entry_of_a_location_stays_on_any_shard(create_cluster, first_pat
         client.create(f"{directory}/f", locations=[(7, 1)])
         cluster.run("admin", "migrate", directory, "--to", shard)
     client.delete(first_path)
-    wait_until(lambda: client.read_garbage().locations, "the end of the first entry's delay")
+    time.sleep(2.6)  # The entry's delay. A read would drop it, since the other file has it.
+    assert cluster.run_json("garbage", "status")["location_count"] == 1
     assert measure_delivery_delay_s(cluster, client, last_path, "disable", "enable") >= 2
 
 

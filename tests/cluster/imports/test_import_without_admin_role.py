@@ -6,7 +6,6 @@ import subprocess
 import pytest
 import ridgeway
 
-from expected_failure import convert_setup_assertions
 from local_cluster import get_program_path, run_program, wait_until
 from test_garbage import create_files, drain_garbage
 
@@ -157,11 +156,13 @@ def test_line_with_a_trash_path_exempts_only_its_own_file(cluster, client):
     assert '"/team/data/1" in the trash' in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a writer reads only its own trash")
-def test_file_that_was_trashed_outside_the_grants_is_found(client, config_path):
+def test_file_that_was_trashed_outside_the_grants_frees_no_imported_location(cluster, client,
+                                                                             config_path):
     client.rename("/team/data", "/other/old")
     client.remove_tree("/other/old")
-    import_objects(config_path, [1], expected_status=1)
+    import_objects(config_path, [1])
+    cluster.run("trash", "purge")
+    assert drain_garbage(cluster, client) == [0, *range(2, 10)]
 
 
 def delete_file_during_its_import(client, config_path, removes_tree=False, last_lines=b""):
@@ -193,11 +194,9 @@ def test_location_that_is_released_during_the_import_fails_it(cluster, client, c
     assert drain_garbage(cluster, client) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a writer cannot suspend the queue")
 def test_location_that_is_released_during_the_import_is_not_freed(cluster, client, config_path):
-    with convert_setup_assertions():
-        delete_file_during_its_import(client, config_path)
-    assert not (drain_garbage(cluster, client) and has_file(client, 1))
+    delete_file_during_its_import(client, config_path)
+    assert has_file(client, 1) and drain_garbage(cluster, client) == []
 
 
 @pytest.mark.parametrize("has_admin_role", [False, True])
@@ -222,14 +221,13 @@ def test_import_that_stops_early_reports_a_location_that_was_trashed(client, con
     assert '"/team/data/1" has the location 7:1, whose former file was moved to the trash' in errors
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last search does not run")
 def test_killed_import_keeps_a_location_that_was_trashed(cluster, client, config_path):
     input_path = config_path.with_name("input.csv")
     bad_lines = b"relative,1,\n" * 20_000
     input_path.write_bytes(format_input([]) + bad_lines + b"/team/data/1,1,7:1\n"
                            + b"".join(b"/team/new/%d,1,\n" % number for number in range(100_000))
                            + bad_lines)
-    with convert_setup_assertions(), subprocess.Popen(
+    with subprocess.Popen(
             [get_program_path("ridgeway"), "--config", config_path, "--timeout=60", "import",
              input_path, "--keep-going"], stderr=subprocess.PIPE) as process:
         try:

@@ -1,8 +1,8 @@
 find_package(CLI11 REQUIRED)
 
 add_library(ridgeway_simulated_faults STATIC
-  fault_injector.cc garbage_checker.cc invariant_checker.cc random_repartitioner.cc seed_program.cc
-  seed_run.cc)
+  duplicate_writer.cc fault_injector.cc garbage_checker.cc invariant_checker.cc
+  random_repartitioner.cc seed_program.cc seed_run.cc)
 target_link_libraries(ridgeway_simulated_faults PUBLIC
   ridgeway_simulated_cluster ridgeway_client ridgeway_verify PRIVATE CLI11::CLI11)
 

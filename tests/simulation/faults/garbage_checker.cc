@@ -16,7 +16,9 @@ namespace {
 using ObjectSet = std::set<uint64_t>;
 
 void InsertObjects(const std::vector<Location>& locations, ObjectSet& objects) {
-  for (const Location& location : locations) objects.insert(location.object);
+  for (const Location& location : locations) {
+    if (location.server != DuplicateWriter::kServer) objects.insert(location.object);
+  }
 }
 
 // A file had each of these at some time after `operation` was invoked.
@@ -46,6 +48,12 @@ Status GarbageChecker::StartCollectors() {
                  process.Adopt(CreateAsyncClient(process.GetLoop(), process.CreateClientTransport(),
                                                  {cluster_.GetAddresses()}, {.timeout = 2s})));
   }
+  Process& process = simulator_.AddMachine().Start();
+  duplicate_writer_.emplace(
+      process.GetLoop(),
+      process.Adopt(CreateAsyncClient(process.GetLoop(), process.CreateClientTransport(),
+                                      {cluster_.GetAddresses()}, {})),
+      simulator_.GetRandom());
   return {};
 }
 
@@ -54,7 +62,11 @@ void GarbageChecker::ScheduleRead(EventLoop& loop, AsyncClient& client) {
     ScheduleRead(loop, client);
     if (!batch.ok()) return;
     for (const Location& location : batch->locations) {
-      delivery_times_.try_emplace(location.object, simulator_.Now().time_since_epoch());
+      if (location.server == DuplicateWriter::kServer) {
+        duplicate_writer_->RecordDelivery(location.object);
+      } else {
+        delivery_times_.try_emplace(location.object, simulator_.Now().time_since_epoch());
+      }
     }
     if (simulator_.GetRandom().GenerateBool(0.8))
       client.AcknowledgeGarbage(*batch, [](const Status&) {});
@@ -66,6 +78,8 @@ void GarbageChecker::ScheduleRead(EventLoop& loop, AsyncClient& client) {
 }
 
 std::string GarbageChecker::DescribeBacklog() {
+  duplicate_writer_->Stop();
+  if (!duplicate_writer_->is_stopped()) return "the writer of duplicates is running";
   std::string backlog;
   VisitReplicas(cluster_, [&](size_t, raft::Group& group, const Replica& replica) {
     const auto& header = replica.state().name_space.store().garbage_queue().header();
@@ -105,9 +119,13 @@ std::string GarbageChecker::FindViolation(const verify::History& history) {
       }
     }
   }
-  if (queued_count == delivery_times_.size()) return {};
-  return fmt::format("the shards queued {} locations, but {} distinct ones were delivered",
-                     queued_count, delivery_times_.size());
+  // A verification hides the release of a live file's location from the collectors, but not here.
+  const uint64_t min_count = delivery_times_.size() + duplicate_writer_->min_queued_count();
+  const uint64_t max_count = delivery_times_.size() + duplicate_writer_->max_queued_count();
+  if (min_count <= queued_count && queued_count <= max_count)
+    return duplicate_writer_->FindViolation();
+  return fmt::format("the shards queued {} locations, but the deliveries account for {} to {}",
+                     queued_count, min_count, max_count);
 }
 
 }  // namespace ridgeway::simulation

@@ -1,16 +1,18 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "bench/verify/history.h"
 #include "ridgeway/async_client.h"
 #include "simulation/cluster/simulated_cluster.h"
+#include "simulation/faults/duplicate_writer.h"
 
 namespace ridgeway::simulation {
 
 // Collects garbage during a run, and compares it with the history. The object id of each location
-// in the history is unique.
+// in the history is unique. A DuplicateWriter adds locations with several owners.
 class GarbageChecker {
  public:
   GarbageChecker(Simulator& simulator, SimulatedCluster& cluster)
@@ -19,7 +21,7 @@ class GarbageChecker {
   // Enables the queue, and starts two collectors that leave some batches unacknowledged.
   Status StartCollectors();
 
-  // Returns which queue is not empty yet, or an empty string.
+  // Stops the DuplicateWriter. Returns which queue is not empty yet, or an empty string.
   std::string DescribeBacklog();
 
   // Requires quiescence and no backlog. Returns an empty string if each location that was ever
@@ -31,6 +33,7 @@ class GarbageChecker {
 
   Simulator& simulator_;
   SimulatedCluster& cluster_;
+  std::optional<DuplicateWriter> duplicate_writer_;
   std::map<uint64_t, Duration> delivery_times_;  // The first one of each object id.
 };
 

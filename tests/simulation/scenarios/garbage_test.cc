@@ -106,6 +106,8 @@ TEST_F(GarbageScenarioTest, UnacknowledgedBatchHoldsBackOnlyItself) {
     for (uint64_t& object : expected) object = ++last_object_;
     ReleaseObjects("/a", expected);
     ASSERT_THAT(GetObjects(*ReadGarbage()), ElementsAre(1));
+    test_.simulator().RunFor(200ms);  // That read has started a verification.
+    ASSERT_THAT(GetObjects(*ReadGarbage()), ElementsAre(1));
     const GarbageBatch batch = *ReadGarbage();
     ASSERT_EQ(GetObjects(batch), expected);
     ASSERT_EQ(AcknowledgeGarbage(batch), kOk);
@@ -127,9 +129,11 @@ TEST_F(GarbageScenarioTest, DeliveryWaitsForEveryVoter) {
   EXPECT_THAT(DrainGarbage(), ElementsAre(1));
 }
 
-TEST_F(GarbageScenarioTest, UnreachableShardStopsNoOtherAndIsNotReportedAsEmpty) {
+TEST_F(GarbageScenarioTest, UnreachableShardStopsNoVerifiedLocationAndIsNotReportedAsEmpty) {
   ReleaseObjects("/a", {1});
   ReleaseObjects("/b", {2});
+  ASSERT_THAT(ReadGarbage()->locations, testing::SizeIs(2));  // Both are verified now.
+  ReleaseObjects("/b", {3});
   // The leader's own node would reach it without the network.
   test_.simulator().GetNetwork().BlockOneWay(test_.client_address(),
                                              test_.GetLeaderMachine(2).GetAddress());
@@ -140,7 +144,7 @@ TEST_F(GarbageScenarioTest, UnreachableShardStopsNoOtherAndIsNotReportedAsEmpty)
   EXPECT_EQ(ReadGarbage().code(), kUnavailable);
   test_.UnblockCalls();
   test_.simulator().GetNetwork().Heal();
-  EXPECT_THAT(DrainGarbage(), ElementsAre(1));
+  EXPECT_THAT(DrainGarbage(), ElementsAre(1, 3));
 }
 
 TEST_F(GarbageScenarioTest, DelayOutlastsARestartAndOneWrongClock) {

@@ -43,6 +43,17 @@ TEST_F(FreedDataCheckTest, BackupWithoutATimeNeedsAQueueThatIsOff) {
   EXPECT_THAT(GetRefusal(/*is_same_cluster=*/false), HasSubstr("does not record its time"));
 }
 
+// Another shard may then deliver an older entry with the same location.
+TEST_F(FreedDataCheckTest, VerificationOfALaterReleaseCountsAsItsDelivery) {
+  EnableQueue(100);
+  queue_.mutable_header()->set_next_sequence(5);
+  TakeBackup();
+  queue_.mutable_header()->set_max_due_end(5);
+  EXPECT_EQ(GetRefusal(/*is_same_cluster=*/true), "");
+  queue_.mutable_header()->set_max_due_end(6);
+  EXPECT_THAT(GetRefusal(/*is_same_cluster=*/true), HasSubstr("newer than the backup"));
+}
+
 TEST_F(FreedDataCheckTest, RefusesABackupFromTheFuture) {
   EnableQueue(100);
   TakeBackup();

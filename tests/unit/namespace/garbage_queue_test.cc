@@ -44,7 +44,13 @@ TEST(GarbageQueueTest, RandomOperationsMatchAModel) {
     const uint64_t end = first + random() % (step % 2 == 0 ? 5 : 300);
     ASSERT_EQ(ScanQueue(queue, tree, first, end),
               Model(model.lower_bound(first), model.lower_bound(end)));
-    if (random() % 4 == 0) {
+    if (step % 11 == 0) {
+      const auto is_removed = [&](uint64_t sequence) { return sequence * step % 7 < 3; };
+      queue.RemoveIf(first, end, is_removed, tree);
+      std::erase_if(model, [&](const auto& item) {
+        return first <= item.first && item.first < end && is_removed(item.first);
+      });
+    } else if (random() % 4 == 0) {
       queue.Remove(first, end, tree);
       model.erase(model.lower_bound(first), model.lower_bound(end));
     } else {
