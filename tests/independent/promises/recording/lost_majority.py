@@ -4,6 +4,7 @@ import random
 import shutil
 import time
 from functools import partial
+from typing import Any
 
 from .client import generate_token
 from .cluster import CommandError
@@ -36,6 +37,21 @@ def record_refusal(context: Context, shard: int) -> None:
             context.cluster.run_command("admin", "recover-shard", shard, "--accept-data-loss")
         except CommandError as error:
             operation.result = "refused" if "invalid_argument" in str(error) else str(error)
+
+
+def recover_groups(context: Context, groups: list[int]) -> Any:
+    """Returns the report. Accepts freed data only if the command has found such files."""
+    recover = partial(context.cluster.run_command, "admin", "recover-shard", *groups,
+                      "--accept-data-loss")
+    try:
+        return recover()
+    except CommandError as error:
+        if "the report names as data_freed" not in str(error):
+            raise
+    report = recover("--accept-freed-data")
+    if all(finding["kind"] != "data_freed" for finding in report["findings"]):
+        raise CommandError(f"the recovery needed --accept-freed-data, but names no file: {report}")
+    return report
 
 
 def replace_nodes(context: Context, nodes: list[int]) -> None:
@@ -85,8 +101,7 @@ def record_lost_majority(context: Context, root: str, generator: random.Random,
         time.sleep(PHASE_DURATION_S)
         with context.record_interval("recover_shard", root, workload="recover_shard",
                                      details={**MUST_SUCCEED, "groups": lost_groups}) as operation:
-            operation.details["output"] = cluster.run_command(
-                "admin", "recover-shard", *lost_groups, "--accept-data-loss")
+            operation.details["output"] = recover_groups(context, lost_groups)
         client = context.open_client("recover_shard")
         for directory in shards:
             client.call("create", f"{directory}/after-recovery", allowed_results=["ok"])
