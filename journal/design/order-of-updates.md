@@ -17,5 +17,14 @@ The first pass applies each line that releases nothing in doubt, as before, and 
 A temporary file beside each line was the first plan. A repetition after a kill could not find those without one more lookup for every line. One directory, named by the hash of the input's locations, costs one lookup for each import.
 It lies in the deepest directory above all files, because the first line's directory may be sealed.
 
+**Measured** with 300,000 files of three locations, one node and four busy cores, alternating the commands of 0.3.0 and of this change against the same server:
+
+| Input | Before | After |
+| --- | --- | --- |
+| Each file gets one new location | 3.0, 3.7 and 4.8 s | 3.9, 4.7 and 6.1 s |
+| All locations move along cycles | 6.1 and 6.2 s | 16.3 and 23.7 s |
+
+The times rose in each round, as the queue's backlog grew. By reading, the first row pays for further searches of the index, and the second for the temporary files and for rounds that use one client.
+
 **Costs.** One byte for each location, and a copy of each deferred line. A swap needs room for two entries in the quota, and a grant for the common directory. If any line has failed, cycles stay unapplied even with `--keep-going`, since the rounds cannot tell a cycle from a chain behind the failure.
 If the operator changes the input's locations after a failure, the directory stays; the failed run has named it.
