@@ -113,6 +113,7 @@ Async<Result<NodeInfo>> FileSystem::GetMetadata(NodeId id) {
     co_await lock;
     RIDGEWAY_CO_RETURN_IF_ERROR((co_await Revalidate(node)).status());
   }
+  if (node->file) node->file->has_reported_mtime = true;
   co_return Describe(*node);
 }
 

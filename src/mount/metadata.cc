@@ -42,6 +42,7 @@ Async<Result<NodeInfo>> FileSystem::ChangeMetadata(NodeId id, MetadataChange cha
   }
   if (defers_time) {
     node->file->mtime_ns = *change.mtime_ns;
+    node->file->has_reported_mtime = false;
     node->file->has_explicit_mtime = !change.uses_current_time;
   }
   NodeInfo info = Describe(*node);

@@ -74,8 +74,9 @@ struct OpenFile {
   uint64_t published_size;  // Of the draft, without its unpublished changes.
   bool is_dirty = false;
   ChangeKind change_kind = ChangeKind::kAppends;
-  int64_t mtime_ns = 0;             // Of the unpublished changes.
-  bool has_explicit_mtime = false;  // Otherwise their publication has its own time.
+  int64_t mtime_ns = 0;  // Of the unpublished changes.
+  bool has_explicit_mtime = false;
+  bool has_reported_mtime = false;  // As by `fstat`.
   std::optional<Overwrite> overwrite;
   std::optional<PartialAppend> partial_append;
 

@@ -14,6 +14,16 @@ namespace {
 // A private view that no handle can read is dropped once it has this many appended bytes.
 constexpr uint64_t kMaxUnreadViewBytes = 16 << 20;
 
+constexpr Duration kMaxReportedTimeAge = 1s;
+
+// Other hosts see the changes only at their publication, and may have compared the file's time
+// before. So it has its own time, unless one was set. But git, for one, expects that a `close`
+// keeps the time of the `fstat` just before it.
+bool KeepsDraftTime(const OpenFile& file, int64_t now_ns) {
+  return file.has_explicit_mtime ||
+         (file.has_reported_mtime && Duration(now_ns - file.mtime_ns) < kMaxReportedTimeAge);
+}
+
 // True if `status` proves that a write was not applied, and never will be.
 bool IsRefusal(const Status& status) {
   const ErrorCode code = status.code();
@@ -22,12 +32,9 @@ bool IsRefusal(const Status& status) {
 }
 
 UpdateOptions BuildUpdate(const OpenFile& file, const Entry& base, uint64_t size,
-                          const std::vector<Location>& locations, int64_t now_ns) {
-  // Other hosts see the change only now, and may have compared the file's time in the meantime.
-  UpdateOptions update{.size = size,
-                       .locations = locations,
-                       .mtime_ns = file.has_explicit_mtime ? file.mtime_ns : now_ns,
-                       .if_version = base.version};
+                          const std::vector<Location>& locations, int64_t mtime_ns) {
+  UpdateOptions update{
+      .size = size, .locations = locations, .mtime_ns = mtime_ns, .if_version = base.version};
   if (locations.size() > 1) update.attributes.layout = {LayoutKind::kConcatenation};
   if (file.change_kind != ChangeKind::kAppends && base.size > 0) {
     update.attributes.user_attributes = AdvanceGeneration(base);
@@ -131,14 +138,15 @@ Async<Status> FileSystem::Publish(NodePointer node, PartialAppendPolicy policy) 
 // Returns the published entry.
 Async<Result<Entry>> FileSystem::PublishDraft(NodePointer node, Publication& publication) {
   const OpenFile& file = *node->file;
+  const bool keeps_time = KeepsDraftTime(file, loop_.GetWallTimeNs());
   Entry base = node->entry;
   Result<Draft::Committed> committed =
       co_await RunOnWorker([&] { return CommitAttempt(publication, base); });
   for (ConflictHistory history;;) {
     if (committed.ok()) {
       const std::optional<PendingObject>& new_object = committed->new_object;
-      UpdateOptions update =
-          BuildUpdate(file, base, publication.size, committed->locations, loop_.GetWallTimeNs());
+      UpdateOptions update = BuildUpdate(file, base, publication.size, committed->locations,
+                                         keeps_time ? file.mtime_ns : loop_.GetWallTimeNs());
       Result<Entry> updated = co_await calls_.Update(Target(node), std::move(update));
       if (new_object && !IsRefusal(updated.status())) publication.RemoveUnusedObject(*new_object);
       if (updated.ok() && new_object) {

@@ -156,7 +156,7 @@ Async<Status> FileSystem::ChangeDraft(Handle& handle, ChangeKind kind,
   file.is_dirty = handle.has_changes = true;
   file.partial_append.reset();
   file.mtime_ns = loop_.GetWallTimeNs();
-  file.has_explicit_mtime = false;
+  file.has_explicit_mtime = file.has_reported_mtime = false;
   co_return Status();
 }
 

@@ -194,6 +194,19 @@ def test_publication_has_its_own_time_unless_one_was_set(mount, other_mount):
     assert os.stat(other_mount / "dated").st_mtime_ns == 7
 
 
+def test_close_keeps_the_time_that_fstat_has_just_reported(mount, other_mount):
+    """git takes a file with another time for modified."""
+    def write_and_compare_times():
+        with open(mount / "file", "wb", 0) as file:
+            file.write(b"data")
+            reported_ns = os.fstat(file.fileno()).st_mtime_ns
+        is_prompt = time.time_ns() - reported_ns < 10**9
+        assert not is_prompt or os.stat(other_mount / "file").st_mtime_ns == reported_ns
+        return is_prompt
+
+    wait_until(write_and_compare_times, "a close within a second of its write")
+
+
 def test_overwritten_file_takes_all_user_attributes(mount):
     for data in (b"old", b"new"):
         (mount / "file").write_bytes(data)

@@ -265,6 +265,19 @@ TEST(FileSystemTest, LookupThatOverlapsThePublicationOfAFormerVersionSeesItsAppe
   }
 }
 
+TEST(FileSystemTest, LatePublicationAdvancesATimeThatWasReported) {
+  Scenario scenario;
+  MemoryStore store;
+  SimulatedMount mount(scenario, store);
+  const HandleId file = mount.CreateOpenFile(kRootNodeId, "file");
+  const NodeId node = mount.Find(kRootNodeId, "file");
+  ASSERT_TRUE(mount.Run(mount->Write(file, {0, "data"})).ok());
+  const time_t reported_s = mount.Run(mount->GetMetadata(node))->attributes.st_mtime;
+  scenario.simulator().RunFor(2s);
+  ASSERT_TRUE(mount.Run(mount->Close(file)).ok());
+  EXPECT_GE(mount.Run(mount->GetMetadata(node))->attributes.st_mtime, reported_s + 2);
+}
+
 TEST(FileSystemTest, ConflictsOfAnAppendRepeatNoCopy) {
   Scenario scenario;
   scenario.Create("/log");
