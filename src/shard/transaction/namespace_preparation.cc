@@ -96,6 +96,13 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context,
   EntrySlot source;
   name_space.FindEntry(request.path, source);
   source_id_ = source.entry.attributes.id;
+  // Elsewhere the client could unseal the tree, and here it could create another.
+  if (source.entry.attributes.GetSealId() &&
+      std::ranges::count(protected_quota_paths_, request.path) > 0) {
+    RIDGEWAY_COVER("seal.rename_denied");
+    AcceptVote(CommandResult::FromError(ErrorCode::kPermissionDenied).reply);
+    return;
+  }
   if (request.operation == Operation::kRename)
     DescribeRename(name_space, request, source, destination_);
   if (!source.is_directory() || source.is_delegated() || CanCarryDirectory(name_space, source)) {

@@ -82,8 +82,8 @@ class NamespacePreparation final : public Preparation {
   std::list<Subtree> subtrees_;
   size_t open_step_count_ = 0;
   std::string replaced_entry_;  // Or the changed directory.
-  // The client may not write their parents. If it could remove such a directory with its quota, it
-  // could create one without.
+  // The client may not write their parents. If it could remove such a directory with its quota or
+  // its seal, it could create one without.
   std::vector<std::string> protected_quota_paths_;
   pb::ChangeCursor change_cursor_;
   CallbackGuard guard_;

@@ -121,6 +121,41 @@ def test_seal_needs_a_grant_for_the_parent(cluster, client, directory, tmp_path)
     assert (moved.locations, moved.mtime_ns) == ([(2, 9)], entry.mtime_ns)
 
 
+@pytest.mark.parametrize("fragment_count", [1, 3])
+def test_grant_for_a_sealed_tree_does_not_free_its_path(cluster, client, directory, tmp_path,
+                                                        fragment_count):
+    root, scratch = f"{directory}/v1", f"{directory}/scratch"
+    create_tree(client, root)
+    for path in (f"{scratch}/empty", f"{scratch}/removed"):
+        client.mkdir(path, parents=True)
+    if fragment_count > 1:
+        cluster.run("admin", "split", root, "--fragments", fragment_count)
+    member = ridgeway.Client(
+        cluster.issue_config(tmp_path, "member", "--write", root, "--write", scratch))
+    member.remove_tree(f"{scratch}/removed")
+    (trashed_tree,) = member.list_trash()
+    member.seal_tree(f"{scratch}/empty")
+    seal_id = client.seal_tree(root)
+    entries = cluster.export_entries(root)
+
+    with pytest.raises(PermissionError):
+        member.rename(root, f"{scratch}/v1")
+    with pytest.raises((PermissionError, FileExistsError)):
+        member.clone_tree(f"{scratch}/empty", root)
+    assert_read_only(member.rename, f"{scratch}/empty", root, replace=True)
+    assert_read_only(member.remove_tree, root)
+    assert_read_only(member.remove_tree, root, permanent=True)
+    with pytest.raises(FileExistsError):
+        member.restore_trash(trashed_tree.id, root)
+    assert client.get_seal(root) == seal_id and cluster.export_entries(root) == entries
+
+    owner = ridgeway.Client(cluster.issue_config(tmp_path, "owner", "--write", directory))
+    owner.rename(root, f"{directory}/v2")
+    client.unseal_tree(f"{directory}/v2")
+    client.rename(f"{directory}/v2", root)
+    member.rename(root, f"{scratch}/v1")
+
+
 def test_recovery_unseals_only_a_tree_that_may_have_changed(create_cluster):
     disaster = Disaster(create_cluster(node_count=5))
     client, cluster = disaster.client, disaster.cluster
