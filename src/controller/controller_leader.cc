@@ -43,6 +43,8 @@ pb::NodeReport CopyWithoutShardLoads(const pb::NodeReport& report) {
   *copy.mutable_groups() = report.groups();
   if (report.has_replica_problems()) *copy.mutable_replica_problems() = report.replica_problems();
   if (report.has_recent_clients()) *copy.mutable_recent_clients() = report.recent_clients();
+  if (report.has_disk_damage()) *copy.mutable_disk_damage() = report.disk_damage();
+  *copy.mutable_conflicting_map_addresses() = report.conflicting_map_addresses();
   copy.set_map_version(report.map_version());
   copy.set_replica_count(report.replica_count());
   return copy;

@@ -118,6 +118,13 @@ bool LocalReplicas::HasForkedReplica() const {
   });
 }
 
+bool LocalReplicas::HasLogConflict() const {
+  const auto has_conflict = [](const raft::GroupStatus& status) {
+    return status.has_diverged || !status.conflicting_peers.empty();
+  };
+  return absl::c_any_of(host_->GetGroupStatuses(), has_conflict) || HasForkedReplica();
+}
+
 // A fork can also have an earlier term. So has a replaced leader, but only until it times out.
 bool LocalReplicas::IsOutsideMapHistory() const {
   const auto has_earlier_leader = [this](const auto& item) {

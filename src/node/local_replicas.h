@@ -57,6 +57,9 @@ class LocalReplicas final : private raft::Host::Handler {
   // recorded entry. Only a rollback of disks causes that.
   bool HasForkedReplica() const;
 
+  // True if a replica conflicts with a peer's, or with the map.
+  bool HasLogConflict() const;
+
   // Summed over all replicas that this process has had.
   ReplicaMetrics GetTotalMetrics() const;
 

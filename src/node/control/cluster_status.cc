@@ -358,9 +358,16 @@ class StatusBuilder {
   }
 
   void AddForkWarnings() {
+    constexpr uint32_t kWithheldGarbageFeatureVersion = 7;
     std::set<std::string> addresses;
+    std::vector<NodeId> withholding_nodes;
     for (const auto& [id, report] : node_reports_) {
       const auto& peers = report->replica_problems().conflicting_peers();
+      if (report->process().newest_feature_version() >= kWithheldGarbageFeatureVersion &&
+          (!peers.empty() || !report->conflicting_map_addresses().empty() ||
+           !report->replica_problems().diverged_groups().empty())) {
+        withholding_nodes.push_back(id);
+      }
       conflicting_nodes_.insert(peers.begin(), peers.end());
       addresses.insert(report->conflicting_map_addresses().begin(),
                        report->conflicting_map_addresses().end());
@@ -375,6 +382,8 @@ class StatusBuilder {
         "directories (see \"A fork\" in operations.md). Nodes whose cluster maps conflict with "
         "this side's",
         {addresses.begin(), addresses.end()});
+    AddListWarning("nodes that deliver no garbage while they know of a conflict between histories",
+                   withholding_nodes);
     std::vector<ShardId> refusing_shards;
     absl::c_set_intersection(leaderless_shards_, shards_of_other_history_,
                              std::back_inserter(refusing_shards));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/coverage.h"
 #include "base/errors.h"
 #include "base/path.h"
 #include "controller/security_state.h"
@@ -238,7 +239,8 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
     case pb::ControlRequest::kGarbage:
       return garbage.ForwardRequest(request.garbage(), std::move(done));
     case pb::ControlRequest::kReadGarbage:
-      return garbage.ReadBatch(request.read_garbage(), timeout, std::move(done));
+      return garbage.ReadBatch(request.read_garbage(), timeout,
+                               WithholdGarbageDuringConflict(std::move(done)));
     case pb::ControlRequest::kAcknowledgeGarbage:
       return garbage.AcknowledgeBatch(request.acknowledge_garbage(), std::move(done));
     case pb::ControlRequest::kQuota:
@@ -302,6 +304,24 @@ void ControlService::WaitForMapVersion(uint64_t version, TimePoint deadline, Tas
                    guard_.Wrap([this, version, deadline, done = std::move(done)]() mutable {
                      WaitForMapVersion(version, deadline, std::move(done));
                    }));
+}
+
+bool ControlService::KnowsOfHistoryConflict() const {
+  return !dependencies_.map_relay.fork_detector().ListConflictingAddresses().empty() ||
+         dependencies_.replicas.HasLogConflict();
+}
+
+// Either history may be the fork, whose freed locations the other's files still have. A read
+// changes nothing, so the locations stay queued.
+ControlService::DoneCallback ControlService::WithholdGarbageDuringConflict(DoneCallback done) {
+  return guard_.Wrap(
+      [this, done = std::move(done)](const Result<pb::ControlReply>& result) mutable {
+        if (!result.ok() || !KnowsOfHistoryConflict()) return done(result);
+        RIDGEWAY_COVER("fork.garbage_withheld");
+        pb::ControlReply reply;
+        reply.mutable_garbage_batch()->mutable_receipt()->set_cluster_id(dependencies_.cluster_id);
+        done(std::move(reply));
+      });
 }
 
 void ControlService::GetTop(Duration timeout, DoneCallback done) {

@@ -58,6 +58,9 @@ class ControlService {
   void GetStatus(Duration timeout, bool may_fetch_map, DoneCallback done);
   // Runs `done` when the local map has `version`, or at `deadline`.
   void WaitForMapVersion(uint64_t version, TimePoint deadline, Task done);
+  bool KnowsOfHistoryConflict() const;
+  // Returns `done` with a filter that empties a batch of garbage during a conflict.
+  DoneCallback WithholdGarbageDuringConflict(DoneCallback done);
   void GetTop(Duration timeout, DoneCallback done);
   void FetchSecurityState(Duration timeout, DoneCallback done);
   void RelayToShard(pb::RelayRequest request, const pb::ChangeStamp& stamp, Duration timeout,

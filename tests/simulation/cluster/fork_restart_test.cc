@@ -17,12 +17,15 @@ class ForkRestartTest : public ClusterFixture {
 
   void SetUp() override {
     StartCluster({.node_count = 1});
+    PrepareFirstNode();
     simulator_.RunFor(1s);
     image_ = cluster_->GetMachine(0).GetDisk().CopyImage();
     FillDirectory("/data");
     cluster_->AddNode();
     cluster_->AddNode();
   }
+
+  virtual void PrepareFirstNode() {}
 
   void WaitForGrowth() {
     simulator_.RunFor(2s);
@@ -125,6 +128,58 @@ TEST_P(ForkRestartTest, RecoveryOfAShardOnTheForkDeletesNoIntactLog) {
   ExpectIntactHistoryAfterForkStops();
 }
 
+class ForkGarbageTest : public ForkRestartTest {
+ protected:
+  void PrepareFirstNode() override {
+    pb::ControlRequest request;
+    pb::GarbageSettings& settings =
+        *request.mutable_garbage()->mutable_command()->mutable_configure();
+    settings.set_version(1);
+    settings.set_enabled(true);
+    settings.set_delay_s(1);
+    ASSERT_TRUE(cluster_->Control(request).ok());
+    ASSERT_EQ(Await([&](auto done) {
+                client_->Create("/live", {.locations = {{1, 1}}}, done);
+              }),
+              ErrorCode::kOk);
+  }
+
+  int CountDeliveredLocations(size_t index) {
+    pb::ControlRequest request;
+    request.set_read_garbage(100);
+    const Result<pb::ControlReply> reply = cluster_->ControlAt(index, request);
+    EXPECT_TRUE(reply.ok()) << reply.status().ToString();
+    return reply.ok() ? reply->garbage_batch().locations().objects_size() : -1;
+  }
+};
+
+TEST_P(ForkGarbageTest, NoSideDeliversUntilTheForkHasRejoined) {
+  WaitForGrowth();
+  ASSERT_EQ(Await([&](auto done) {
+              client_->Create("/freed", {.locations = {{2, 2}}}, done);
+            }),
+            ErrorCode::kOk);
+  ASSERT_EQ(Await([&](auto done) { client_->Delete("/freed", {}, done); }), ErrorCode::kOk);
+  for (const size_t index : kIntactIndexes) cluster_->GetMachine(index).Kill();
+  StartFork();
+  ReplaceClient();
+  ASSERT_EQ(Await([&](auto done) { client_->Delete("/live", {}, done); }), ErrorCode::kOk);
+  simulator_.RunFor(30s);
+  ASSERT_EQ(CountDeliveredLocations(0), 1) << "the fork knows of no conflict yet";
+
+  StartIntactNodes(1ms);
+  for (size_t index = 0; index < 3; ++index) EXPECT_EQ(CountDeliveredLocations(index), 0) << index;
+  EXPECT_THAT(GetStatus().warnings(), Contains(HasSubstr("deliver no garbage")));
+
+  cluster_->GetMachine(0).Kill();
+  cluster_->GetMachine(0).GetDisk().Erase();
+  cluster_->StartNode(0);
+  simulator_.RunFor(60s);
+  EXPECT_THAT(GetStatus().warnings(), testing::IsEmpty());
+  for (size_t index = 0; index < 3; ++index) EXPECT_EQ(CountDeliveredLocations(index), 1) << index;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ForkGarbageTest, GetTestSeeds());
 INSTANTIATE_TEST_SUITE_P(Seeds, ForkRestartTest, GetTestSeeds());
 
 // The first voters of one group of nine nodes are replaced, and return with their earlier disks.
