@@ -212,7 +212,7 @@ Result<LocalClusterSummary> StartLocalCluster(const LocalClusterOptions& options
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, NodeSet::Open(options.directory));
   const bool is_new_cluster = !nodes.IsBootstrapped();
   RIDGEWAY_RETURN_IF_ERROR(PrepareCluster(nodes, options));
-  if (options.accepts_copies) RIDGEWAY_RETURN_IF_ERROR(nodes.AcceptCopies(timeout));
+  if (options.accepts_copies) RIDGEWAY_RETURN_IF_ERROR(nodes.AcceptCopies());
   const Result<size_t> shard_count =
       WaitUntilServing(nodes, is_new_cluster || options.added_node_count > 0, timeout);
   if (!shard_count.ok()) {

@@ -17,6 +17,7 @@
 #include "deployment/port_probe.h"
 #include "deployment/process.h"
 #include "deployment/text_file.h"
+#include "protocol/disk_damage.h"
 #include "storage/node_file_names.h"
 
 namespace ridgeway {
@@ -37,10 +38,16 @@ bool NodeDirectory::HasData() const {
 
 bool NodeDirectory::HasJoined() const { return fs::exists(GetDataPath() / kIdentityFileName); }
 
-bool NodeDirectory::HasExitedAsRevoked() const {
-  const std::string log_tail = ReadFileTail(GetLogPath(), /*max_bytes=*/400);
+bool NodeDirectory::HasExitedAsRevoked() const { return HasLastLogLineWith("has revoked node"); }
+
+bool NodeDirectory::HasAbandonedRepair() const {
+  return HasLastLogLineWith(kAbandonedRepairMessage);
+}
+
+bool NodeDirectory::HasLastLogLineWith(std::string_view text) const {
+  const std::string log_tail = ReadFileTail(GetLogPath(), /*max_bytes=*/4096);
   const std::string_view lines = TrimSpace(log_tail);
-  return lines.find("has revoked node", lines.rfind('\n') + 1) != std::string_view::npos;
+  return lines.find(text, lines.rfind('\n') + 1) != std::string_view::npos;
 }
 
 Status NodeDirectory::Configure(const NodeSettings& settings) const {

@@ -38,6 +38,9 @@ class NodeDirectory {
   // True if the node has exited because a recovery revoked its id. Its next start joins again.
   bool HasExitedAsRevoked() const;
 
+  // True if the node has exited although the check or the repair of its files was incomplete.
+  bool HasAbandonedRepair() const;
+
   // Keeps an existing node.toml, which an operator may have edited.
   Status Configure(const NodeSettings& settings) const;
 
@@ -64,6 +67,7 @@ class NodeDirectory {
  private:
   std::filesystem::path GetPidPath() const { return path_ / "ridgewayd.pid"; }
   std::optional<pid_t> ReadRecordedPid() const;
+  bool HasLastLogLineWith(std::string_view text) const;
   void WaitForKilledProcess() const;
   Result<pid_t> SpawnServer(const std::vector<std::string>& extra_arguments) const;
 

@@ -90,9 +90,9 @@ Status NodeSet::BootstrapOnce(uint32_t initial_node_count, uint32_t replica_coun
                        "A cluster was bootstrapped here. This file prevents a second one.\n");
 }
 
-Status NodeSet::AcceptCopies(Duration stop_timeout) const {
+Status NodeSet::AcceptCopies() const {
   const std::vector<NodeDirectory> nodes = ListNodes();
-  RIDGEWAY_RETURN_IF_ERROR(StopNodes(nodes, stop_timeout).status());
+  RIDGEWAY_RETURN_IF_ERROR(StopNodes(nodes, kStopTimeout).status());
   for (const NodeDirectory& node : nodes) {
     if (node.HasData()) RIDGEWAY_RETURN_IF_ERROR(node.AcceptCopy());
   }
@@ -127,25 +127,35 @@ Status NodeSet::StartNodes(Duration ordering_timeout) {
 }
 
 Result<size_t> NodeSet::StopNodes(const std::vector<NodeDirectory>& nodes, Duration timeout) {
+  constexpr Duration kNoticeDelay = 30s;
   std::vector<pid_t> pids;
+  std::vector<NodeDirectory> stopped_nodes;
   for (const NodeDirectory& node : nodes) {
     const std::optional<pid_t> pid = node.FindProcess();
     if (!pid) continue;
     RIDGEWAY_RETURN_IF_ERROR(SignalProcess(*pid, SIGTERM));
     RIDGEWAY_RETURN_IF_ERROR(SignalProcess(*pid, SIGCONT));  // A paused process handles no signal.
     pids.push_back(*pid);
+    stopped_nodes.push_back(node);
   }
   const auto have_exited = [&pids] { return std::ranges::all_of(pids, HasProcessExited); };
-  if (WaitUntil(have_exited, timeout)) return pids.size();
-  for (const NodeDirectory& node : nodes) {
+  if (!WaitUntil(have_exited, std::min(timeout, kNoticeDelay)) && timeout > kNoticeDelay) {
+    PrintMessage("a node is still checking or repairing its files; SIGKILL could lose their data");
+    WaitUntil(have_exited, timeout - kNoticeDelay);
+  }
+  for (const NodeDirectory& node : stopped_nodes) {
     if (const std::optional<pid_t> pid = node.FindProcess()) {
       PrintMessage(fmt::format("node-{} did not stop in {} s; sending SIGKILL", node.number(),
                                ToSeconds(timeout)));
       RIDGEWAY_RETURN_IF_ERROR(SignalProcess(*pid, SIGKILL));
     }
   }
-  if (WaitUntil(have_exited, 30s)) return pids.size();
-  return Status(ErrorCode::kUnavailable, "a node is still running 30 s after SIGKILL");
+  if (!WaitUntil(have_exited, 30s))
+    return Status(ErrorCode::kUnavailable, "a node is still running 30 s after SIGKILL");
+  for (const NodeDirectory& node : stopped_nodes) {
+    if (node.HasAbandonedRepair()) return node.DescribeFailure("has stopped with damaged files");
+  }
+  return pids.size();
 }
 
 }  // namespace ridgeway

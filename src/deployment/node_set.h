@@ -50,7 +50,7 @@ class NodeSet {
   Status BootstrapOnce(uint32_t initial_node_count, uint32_t replica_count) const;
 
   // Stops the nodes as StopNodes does, and accepts each data directory that is not empty.
-  Status AcceptCopies(Duration stop_timeout) const;
+  Status AcceptCopies() const;
 
   // Spawns the nodes that are down, and resumes those that are paused. Spawns none if a port is in
   // use. Call it again while waiting for the nodes: it then fails if one that it spawned has
@@ -62,8 +62,11 @@ class NodeSet {
 
   size_t GetSpawnedNodeCount() const { return spawned_pids_.size(); }
 
+  // A stopping node exits by itself unless the repair of its files makes progress.
+  static constexpr Duration kStopTimeout = 24h;
+
   // Stops those of `nodes` that run: gracefully, or with SIGKILL after `timeout`. Returns their
-  // count once they have exited.
+  // count once they have exited. Fails if one has abandoned a repair.
   static Result<size_t> StopNodes(const std::vector<NodeDirectory>& nodes, Duration timeout);
 
  private:

@@ -163,7 +163,7 @@ Status ClusterMember::Start(const ClusterMap& stored_map) {
   return {};
 }
 
-void ClusterMember::Stop(Task done) {
+void ClusterMember::Stop(Scrubber::StopCallback done) {
   is_stopping_ = true;
   reporter_.AnnounceStop();
   replicas_.host().HandOverLeadership(kHandoverTimeout, [this, done = std::move(done)]() mutable {

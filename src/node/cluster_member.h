@@ -36,8 +36,8 @@ class ClusterMember final : private PeerMessenger::Handler {
   // Blocks, and fails as raft::Host::Open does. `stored_map` is empty if the disk has none.
   Status Start(const ClusterMap& stored_map);
 
-  // Hands over the leaderships, and then runs `done`.
-  void Stop(Task done);
+  // Hands over the leaderships, and then runs `done` as Scrubber::WaitForRepairs does.
+  void Stop(Scrubber::StopCallback done);
 
   void HandlePeerMessage(const Address& sender, std::string_view message) {
     messenger_.Receive(sender, message);

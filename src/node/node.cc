@@ -98,10 +98,10 @@ void Node::StartJoining() {
       });
 }
 
-void Node::Stop(Task done) {
+void Node::Stop(Scrubber::StopCallback done) {
   joiner_.reset();
   if (member_ != nullptr) return member_->Stop(std::move(done));
-  runtime_.loop.Defer(std::move(done));
+  runtime_.loop.Defer([done = std::move(done)]() mutable { done({}); });
 }
 
 NodeMetrics Node::GetMetrics() const {

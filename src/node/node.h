@@ -18,8 +18,8 @@ class Node final : private PeerNetwork::Handler, private ClientPort::Handler {
   static Result<std::unique_ptr<Node>> Start(const NodeRuntime& runtime, NodeOptions options);
 
   // A graceful stop: hands over the leaderships and runs `done`, after which the process may exit.
-  // Call it once.
-  void Stop(Task done);
+  // Its status is an error unless the files are intact. Call it once.
+  void Stop(Scrubber::StopCallback done);
 
   // Null while the node is joining.
   ClusterMember* GetMember() { return member_.get(); }

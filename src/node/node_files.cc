@@ -11,6 +11,7 @@
 #include "base/feature_version.h"
 #include "node/cluster_map/map_log.h"
 #include "storage/atomic_file.h"
+#include "storage/log/checkpoint_search.h"
 #include "storage/node_file_names.h"
 #include "storage/shared_log.h"
 
@@ -60,6 +61,19 @@ Status SaveIdentityUnlessFull(FileSystem& file_system, const pb::NodeIdentity& i
   const bool needs_space =
       status.code() == ErrorCode::kNoSpace || status.code() == ErrorCode::kNotFound;
   return needs_space ? Status() : status;
+}
+
+// True if the log has checkpoints, and each names another node than `identity` does.
+Result<bool> HasLogOfOtherOwner(FileSystem& file_system, const pb::NodeIdentity& identity) {
+  bool has_checkpoint = false;
+  const Status status = wal::FindCheckpoint(file_system, [&, owner = EncodeLogOwner(identity)](
+                                                             const wal::Checkpoint& checkpoint) {
+                          has_checkpoint = true;
+                          return checkpoint.owner.empty() || checkpoint.owner == owner;
+                        }).status();
+  if (status.code() == ErrorCode::kNotFound) return has_checkpoint;
+  RIDGEWAY_RETURN_IF_ERROR(status);
+  return false;
 }
 
 }  // namespace
@@ -115,6 +129,10 @@ std::string EncodeLogOwner(const pb::NodeIdentity& identity) {
 
 Result<pb::NodeIdentity> LoadOrRestoreIdentity(FileSystem& file_system) {
   Result<pb::NodeIdentity> loaded = LoadIdentity(file_system);
+  if (loaded.ok()) {
+    RIDGEWAY_ASSIGN_OR_RETURN(has_other_owner, HasLogOfOtherOwner(file_system, *loaded));
+    if (has_other_owner) loaded = Status(ErrorCode::kCorruption, "the log belongs to another node");
+  }
   if (loaded.code() != ErrorCode::kNotFound && loaded.code() != ErrorCode::kCorruption) {
     return loaded;
   }

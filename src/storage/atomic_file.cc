@@ -143,19 +143,16 @@ Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& n
   return second;
 }
 
-void AddAtomicFileChecks(
-    FileSystem& file_system, const std::string& name,
-    const std::function<void(const std::string&, const Status&)>& report_failure,
-    std::vector<FileCheck>& checks) {
-  for (const std::string& copy_name : GetCopyNames(name)) {
-    const auto verify_copy = [&file_system, copy_name]() -> Result<bool> {
-      // The version is compared last, so a copy with any version has a valid checksum.
-      const Status status = ReadCopy(file_system, copy_name, /*format_version=*/0).status();
-      if (status.ok() || status.code() == ErrorCode::kVersionMismatch) return false;
-      return status;
-    };
-    checks.push_back({0, verify_copy, std::bind_front(report_failure, copy_name)});
-  }
+Result<uint64_t> ReadStoredChecksum(FileSystem& file_system, const std::string& copy_name) {
+  RIDGEWAY_ASSIGN_OR_RETURN(file, file_system.Open(copy_name, FileSystem::OpenMode::kExisting));
+  RIDGEWAY_ASSIGN_OR_RETURN(bytes, file->Read(kPrefixBytes - sizeof(uint64_t), sizeof(uint64_t)));
+  return ByteReader(bytes).ReadFixed<uint64_t>();
+}
+
+Status VerifyStoredChecksum(FileSystem& file_system, const std::string& copy_name) {
+  // The version is compared last, so a copy with any version has a valid checksum.
+  const Status status = ReadCopy(file_system, copy_name, /*format_version=*/0).status();
+  return status.code() == ErrorCode::kVersionMismatch ? Status() : status;
 }
 
 Status PublishFile(FileSystem& file_system, File& file, const std::string& name) {

@@ -4,14 +4,11 @@
 
 #include <array>
 #include <cstdint>
-#include <functional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "ridgeway/status.h"
 #include "runtime/file_system.h"
-#include "storage/file_check.h"
 
 // Small checksummed files that are replaced as a whole, and stored twice: as `name`, the primary,
 // and as `name` + kSecondCopySuffix. All functions block.
@@ -43,11 +40,10 @@ Status OverwriteAtomicFile(FileSystem& file_system, const std::string& name,
 Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& name,
                                    uint32_t format_version);
 
-// Appends a check of each copy of the file `name`. `report_failure` gets the name of the copy.
-void AddAtomicFileChecks(
-    FileSystem& file_system, const std::string& name,
-    const std::function<void(const std::string&, const Status&)>& report_failure,
-    std::vector<FileCheck>& checks);
+// Each takes the name of one copy. The checksum covers the format version, which may be any. The
+// first reads only the header.
+Result<uint64_t> ReadStoredChecksum(FileSystem& file_system, const std::string& copy_name);
+Status VerifyStoredChecksum(FileSystem& file_system, const std::string& copy_name);
 
 // Syncs `file`, renames it from `name` + ".tmp" to `name`, and syncs the directory.
 Status PublishFile(FileSystem& file_system, File& file, const std::string& name);

@@ -10,7 +10,6 @@ namespace ridgeway {
 namespace {
 
 constexpr Duration kStartTimeout = 120s;
-constexpr Duration kStopTimeout = 30s;
 constexpr Command::Range<uint32_t> kNodeCountRange{1, kMaxNodesPerHost};
 constexpr Command::Range<uint32_t> kPortRange{1, UINT16_MAX};
 
@@ -46,7 +45,8 @@ Status RunStop(Session& session, const StopArguments& arguments) {
                   fmt::format("{} has no node-{}/node.toml", QuoteText(arguments.directory),
                               arguments.node_number.value_or(1)));
   }
-  RIDGEWAY_ASSIGN_OR_RETURN(count, NodeSet::StopNodes(nodes, session.GetTimeout(kStopTimeout)));
+  RIDGEWAY_ASSIGN_OR_RETURN(count,
+                            NodeSet::StopNodes(nodes, session.GetTimeout(NodeSet::kStopTimeout)));
   for (const NodeDirectory& node : nodes) RIDGEWAY_RETURN_IF_ERROR(node.CheckStopped());
   return session.PrintResult(
       fmt::format(R"({{"stopped_node_count": {}}})", count),
@@ -66,7 +66,7 @@ Status RunHostConfigure(Session& session, const HostOptions& options) {
 
 Status RunHostStart(Session& session, const HostOptions& options) {
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, ConfigureHost(options));
-  if (options.accepts_copies) RIDGEWAY_RETURN_IF_ERROR(nodes.AcceptCopies(kStopTimeout));
+  if (options.accepts_copies) RIDGEWAY_RETURN_IF_ERROR(nodes.AcceptCopies());
   RIDGEWAY_RETURN_IF_ERROR(StartHost(nodes, session.GetTimeout(kStartTimeout)));
   const size_t count = nodes.ListNodes().size();
   return session.PrintResult(

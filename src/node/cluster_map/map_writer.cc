@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "node/node_files.h"
+#include "storage/node_file_names.h"
 
 namespace ridgeway {
 namespace {
@@ -32,9 +33,10 @@ struct WriteResult {
   uint64_t snapshot_bytes = 0;
 };
 
-WriteResult WriteSnapshot(FileSystem& file_system, const ClusterMap& map, MapLog& log) {
+WriteResult WriteSnapshot(FileSystem& file_system, const ClusterMap& map,
+                          AtomicFileChecker& checker, MapLog& log) {
   const pb::MapDelta snapshot = map.CreateSnapshot();
-  Status status = SaveClusterMap(file_system, snapshot);
+  Status status = checker.TrackWrite([&] { return SaveClusterMap(file_system, snapshot); });
   if (status.ok()) log.Reset(map);
   return {std::move(status), snapshot.ByteSizeLong()};
 }
@@ -48,6 +50,9 @@ MapWriter::MapWriter(const NodeRuntime& runtime, const ClusterMap& map,
       identity_(identity),
       is_identity_unsaved_(identity.has_initial_settings()),
       log_(std::make_shared<MapLog>(runtime.file_system)),
+      identity_checker_(
+          std::make_shared<AtomicFileChecker>(runtime.file_system, kIdentityFileName)),
+      map_checker_(std::make_shared<AtomicFileChecker>(runtime.file_system, kClusterMapFileName)),
       timer_(runtime.loop) {
   identity_.clear_initial_settings();
 }
@@ -85,11 +90,17 @@ void MapWriter::ExpediteWrite() {
   ScheduleWrite();
 }
 
-decltype(FileCheck::run_step) MapWriter::CreateLogCheck() const {
-  return [log = log_]() -> Result<bool> {
+void MapWriter::AddFileChecks(
+    const std::function<void(const std::string&, const Status&)>& report_failure,
+    std::vector<FileCheck>& checks) const {
+  identity_checker_->AddChecks(report_failure, checks);
+  if (!has_stored_map_) return;
+  map_checker_->AddChecks(report_failure, checks);
+  const auto verify_log = [log = log_]() -> Result<bool> {
     RIDGEWAY_RETURN_IF_ERROR(log->Verify());
     return false;
   };
+  checks.push_back({0, verify_log, std::bind_front(report_failure, kMapLogFileName)});
 }
 
 void MapWriter::RewriteFiles(const std::string& damaged_name, AttemptCallback on_attempt) {
@@ -127,12 +138,15 @@ void MapWriter::Write() {
   runtime_.loop.RunInBackground(
       std::exchange(is_expedited_, false) ? BackgroundExecutor::kRecovery
                                           : BackgroundExecutor::kBulk,
-      [&file_system = runtime_.file_system, log = log_, deltas = std::move(deltas),
+      [&file_system = runtime_.file_system, log = log_, map_checker = map_checker_,
+       identity_checker = identity_checker_, deltas = std::move(deltas),
        snapshot = std::move(snapshot), identity = std::move(identity), result]() mutable {
-        *result = snapshot ? WriteSnapshot(file_system, *snapshot, *log)
+        *result = snapshot ? WriteSnapshot(file_system, *snapshot, *map_checker, *log)
                            : WriteResult{log->Append(deltas)};
         deltas.clear();  // Otherwise the event loop would free them.
-        if (result->status.ok() && identity) result->status = SaveIdentity(file_system, *identity);
+        if (!result->status.ok() || !identity) return;
+        result->status =
+            identity_checker->TrackWrite([&] { return SaveIdentity(file_system, *identity); });
       },
       guard_.Wrap([this, result, is_snapshot, version = map_.version(),
                    callbacks = std::exchange(rewrite_callbacks_, {})]() mutable {

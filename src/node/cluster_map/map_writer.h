@@ -10,7 +10,7 @@
 #include "node/cluster_map/map_log.h"
 #include "node/node_options.h"
 #include "protocol/node.pb.h"
-#include "storage/file_check.h"
+#include "storage/atomic_file_checker.h"
 
 namespace ridgeway {
 
@@ -31,15 +31,15 @@ class MapWriter {
 
   // The node has started with a map from its disk.
   void OnMapLoaded();
-  bool HasStoredMap() const { return has_stored_map_; }
 
   // Writes the identity and the map from memory, once there is a map and until that succeeds. Runs
   // `on_attempt` after each attempt. Replaces the pending callback for `damaged_name`.
   using AttemptCallback = absl::AnyInvocable<void(const Status&)>;
   void RewriteFiles(const std::string& damaged_name, AttemptCallback on_attempt);
 
-  // The step of a FileCheck of the log.
-  decltype(FileCheck::run_step) CreateLogCheck() const;
+  // Appends the checks of the identity and of the map's files. `report_failure` gets a file's name.
+  void AddFileChecks(const std::function<void(const std::string&, const Status&)>& report_failure,
+                     std::vector<FileCheck>& checks) const;
 
  private:
   bool HasUnsavedChanges() const { return needs_snapshot_ || !unsaved_deltas_.empty(); }
@@ -56,6 +56,8 @@ class MapWriter {
   // No write has started since their requests.
   std::map<std::string, AttemptCallback> rewrite_callbacks_;
   const std::shared_ptr<MapLog> log_;  // Only background tasks use it.
+  const std::shared_ptr<AtomicFileChecker> identity_checker_;
+  const std::shared_ptr<AtomicFileChecker> map_checker_;
   std::vector<pb::MapDelta> unsaved_deltas_;
   uint64_t log_bytes_ = 0;  // Including `unsaved_deltas_`.
   uint64_t max_log_bytes_ = 0;

@@ -7,9 +7,8 @@
 
 #include "base/backoff.h"
 #include "base/coverage.h"
+#include "protocol/disk_damage.h"
 #include "raft/hosting/file_repairer.h"
-#include "storage/atomic_file.h"
-#include "storage/node_file_names.h"
 
 namespace ridgeway {
 namespace {
@@ -21,14 +20,23 @@ constexpr Duration kRecentRepairPeriod = 24h;
 constexpr size_t kMaxRequestCount = 1024;
 constexpr int kMaxListedFileCount = 8;
 
-// The systemd unit and `cluster stop` send SIGKILL after 30 s.
-constexpr Duration kStopTimeout = 25s;
+constexpr Duration kStopProgressTimeout = 25s;
 constexpr Duration kStopPollInterval = 10ms;
 constexpr uint64_t kStopRequestId = UINT64_MAX;
 
 // Coprime, so that the nodes of a host, whose ids are close, read at different times.
 constexpr int64_t kPhaseCount = 256;
 constexpr int64_t kPhaseStride = 159;
+
+Status MakeAbandonedRepairError(const pb::DiskDamage& damage) {
+  std::string cause =
+      damage.damaged_files().empty()
+          ? "the check of its files"
+          : fmt::format("the repair of {}", fmt::join(damage.damaged_files(), ", "));
+  cause += fmt::format(" made no progress for {} s", kStopProgressTimeout / 1s);
+  if (!damage.repair_error().empty()) cause += " after " + damage.repair_error();
+  return Status(ErrorCode::kIoError, fmt::format("{}: {}", kAbandonedRepairMessage, cause));
+}
 
 }  // namespace
 
@@ -63,30 +71,33 @@ pb::ScrubReply Scrubber::HandleRequest(const pb::ScrubRequest& request) {
   pb::ScrubReply reply;
   reply.set_is_complete(completed_pass_number_ >= known->pass_number);
   *reply.mutable_damage() = DescribeDamage();
-  if (!reply.is_complete()) reply.set_step_count(pass_->GetStepCount());
+  reply.set_step_count(repair_step_count_ + (reply.is_complete() ? 0 : pass_->GetStepCount()));
   reply.set_repaired_file_count(GetRepairCount() - known->initial_repair_count);
   return reply;
 }
 
 // A file may have been damaged since the last pass has read it.
-void Scrubber::WaitForRepairs(Task done) {
-  spdlog::info("event=stop_checks_files timeout_s={}", kStopTimeout / 1s);
-  PollFinalPass(runtime_.loop.Now() + kStopTimeout, std::move(done));
+void Scrubber::WaitForRepairs(StopCallback done) {
+  spdlog::info("event=stop_checks_files progress_timeout_s={}", kStopProgressTimeout / 1s);
+  stop_progress_time_ = runtime_.loop.Now();
+  PollFinalPass(std::move(done));
 }
 
-void Scrubber::PollFinalPass(TimePoint deadline, Task done) {
+void Scrubber::PollFinalPass(StopCallback done) {
   pb::ScrubRequest request;
   request.set_id(kStopRequestId);
   const pb::ScrubReply reply = HandleRequest(request);
-  if (reply.is_complete() && reply.damage().damaged_file_count() == 0) return done();
-  if (runtime_.loop.Now() >= deadline) {
-    spdlog::error("event=repair_abandoned damaged_files=[{}] is_pass_complete={}",
-                  fmt::join(reply.damage().damaged_files(), ", "), reply.is_complete());
-    return done();
+  if (reply.is_complete() && reply.damage().damaged_file_count() == 0) return done({});
+  const std::pair progress(reply.step_count(), reply.repaired_file_count());
+  if (std::exchange(stop_progress_, progress) != progress)
+    stop_progress_time_ = runtime_.loop.Now();
+  if (runtime_.loop.Now() >= stop_progress_time_ + kStopProgressTimeout) {
+    const Status error = MakeAbandonedRepairError(reply.damage());
+    spdlog::error("event=repair_abandoned error=[{}]", error.ToString());
+    return done(error);
   }
-  stop_timer_.Start(kStopPollInterval, [this, deadline, done = std::move(done)]() mutable {
-    PollFinalPass(deadline, std::move(done));
-  });
+  stop_timer_.Start(kStopPollInterval,
+                    [this, done = std::move(done)]() mutable { PollFinalPass(std::move(done)); });
 }
 
 pb::DiskDamage Scrubber::DescribeDamage() const {
@@ -114,12 +125,7 @@ std::vector<FileCheck> Scrubber::CreateFileChecks() {
       status.ok() ? registry_.RecordRepair(name) : registry_.RecordRepairFailure(status);
     });
   };
-  AddAtomicFileChecks(runtime_.file_system, kIdentityFileName, repair_file, checks);
-  if (map_writer_.HasStoredMap()) {
-    AddAtomicFileChecks(runtime_.file_system, kClusterMapFileName, repair_file, checks);
-    checks.push_back(
-        {0, map_writer_.CreateLogCheck(), std::bind_front(repair_file, kMapLogFileName)});
-  }
+  map_writer_.AddFileChecks(repair_file, checks);
   return checks;
 }
 
@@ -173,8 +179,10 @@ void Scrubber::AdvanceRepair() {
     return !std::ranges::binary_search(mismatched_groups, item.first);
   });
   std::vector<GroupId> groups = host_.GetFileRepairer().AdvanceRepair();
+  for (const GroupId group : mismatched_groups) std::erase(groups, group);
+  // The comparison of the other groups ends with an approval or a mismatch.
+  if (host_.GetFileRepairer().TakeSnapshotProgress() || !groups.empty()) ++repair_step_count_;
   for (const GroupId group : mismatched_groups) {
-    std::erase(groups, group);
     if (GetMismatch(group).next_comparison_time <= runtime_.loop.Now()) groups.push_back(group);
   }
   for (const GroupId group : groups) comparer_.StartComparison(group);

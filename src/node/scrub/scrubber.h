@@ -24,8 +24,9 @@ class Scrubber {
   pb::ScrubReply HandleRequest(const pb::ScrubRequest& request);
 
   // For a stopping node, whose memory may be the last copy. Runs `done` after a new pass and all
-  // repairs, or after a timeout.
-  void WaitForRepairs(Task done);
+  // repairs, or with an error that names the damaged files once those make no progress.
+  using StopCallback = absl::AnyInvocable<void(const Status&)>;
+  void WaitForRepairs(StopCallback done);
 
   pb::DiskDamage DescribeDamage() const;
   uint64_t GetRepairCount() const { return registry_.GetRepairCount(); }
@@ -55,7 +56,7 @@ class Scrubber {
   void AdvanceRepair();
   Mismatch& GetMismatch(GroupId group);
   void OnStateCompared(GroupId group, StateComparer::Outcome outcome);
-  void PollFinalPass(TimePoint deadline, Task done);
+  void PollFinalPass(StopCallback done);
 
   const NodeRuntime runtime_;
   const Duration interval_;
@@ -74,6 +75,9 @@ class Scrubber {
 
   std::map<GroupId, Mismatch> mismatches_;
   Timer repair_timer_{runtime_.loop};
+  uint64_t repair_step_count_ = 0;               // Grows while a repair makes progress.
+  std::pair<uint64_t, uint64_t> stop_progress_;  // The counts of steps and of repaired files.
+  TimePoint stop_progress_time_;
   Timer stop_timer_{runtime_.loop};
 };
 

@@ -17,11 +17,13 @@ std::vector<FileCheck> FileRepairer::CreateFileChecks() {
                                  count = snapshots.GetSnapshotCount()](const Status& error) {
       HostedReplica* owner = directory_.FindReplica(group);
       if (owner != nullptr && owner->GetSnapshots().HasIntactFile() &&
-          owner->GetSnapshots().GetSnapshotCount() == count) {
+          owner->GetSnapshots().GetSnapshotCount() == count &&
+          (error.code() != ErrorCode::kExists || !owner->GetSnapshots().MayHaveNewerFile())) {
         owner->GetSnapshots().MarkFileDamaged(error);
       }
     };
-    SnapshotVerifier verifier(host_.file_system, id, replica.GetState().log.GetBase().index);
+    SnapshotVerifier verifier(host_.file_system, id, replica.GetState().log.GetBase().index,
+                              snapshots.GetFilePosition());
     checks.push_back({snapshots.GetFileBytes(),
                       std::bind_front(&SnapshotVerifier::VerifyNextBlocks, std::move(verifier)),
                       report_failure});
@@ -42,6 +44,25 @@ std::vector<GroupId> FileRepairer::AdvanceRepair() {
     if (replica.GetSnapshots().AwaitsRepairApproval(pins_damage)) waiting_groups.push_back(id);
   }
   return waiting_groups;
+}
+
+// A node writes one snapshot at a time, so the first of each replica counts even if it is no
+// repair.
+bool FileRepairer::TakeSnapshotProgress() {
+  if (GetDamageRegistry().GetDamagedNames().empty()) {
+    snapshot_progress_.clear();
+    return false;
+  }
+  bool has_progress = false;
+  for (const auto& [id, replica] : directory_.GetReplicas()) {
+    const ReplicaSnapshots& snapshots = replica.GetSnapshots();
+    SnapshotProgress& progress = snapshot_progress_[id];
+    if (snapshots.IsRepairApproved() && progress.snapshot_count != snapshots.GetSnapshotCount())
+      progress = {.snapshot_count = snapshots.GetSnapshotCount()};
+    has_progress |= snapshots.GetPartialBytes() > progress.max_partial_bytes;
+    progress.max_partial_bytes = std::max(progress.max_partial_bytes, snapshots.GetPartialBytes());
+  }
+  return has_progress;
 }
 
 void FileRepairer::ApproveSnapshot(GroupId group) {

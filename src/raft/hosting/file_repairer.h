@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "raft/hosting/replica_directory.h"
@@ -24,6 +25,10 @@ class FileRepairer {
   // Call it periodically while any file is damaged.
   std::vector<GroupId> AdvanceRepair();
 
+  // Returns true if a snapshot that a repair may wait for has grown since the last call. The retry
+  // of a failed write counts only beyond the size that it had reached.
+  bool TakeSnapshotProgress();
+
   // The state of `group` in memory may replace its files.
   void ApproveSnapshot(GroupId group);
 
@@ -41,6 +46,12 @@ class FileRepairer {
 
   HostContext& host_;
   ReplicaDirectory& directory_;
+
+  struct SnapshotProgress {
+    uint64_t snapshot_count = 0;
+    uint64_t max_partial_bytes = 0;
+  };
+  std::map<GroupId, SnapshotProgress> snapshot_progress_;  // While any file is damaged.
 };
 
 }  // namespace ridgeway::raft

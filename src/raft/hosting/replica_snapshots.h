@@ -63,13 +63,17 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   void PinStateAt(LogIndex index, NodeId requester, PinCallback done);
 
   bool HasIntactFile() const { return file_header_.has_value(); }
+  LogPosition GetFilePosition() const { return file_header_.value().position; }
+  bool MayHaveNewerFile() const { return store_.HasCancelledJob(); }
   uint64_t GetFileBytes() const { return store_.GetFileBytes(); }
+  uint64_t GetPartialBytes() const { return store_.GetPartialBytes(); }
   void MarkFileDamaged(const Status& cause);
 
   // True if a snapshot could start now, and would replace a damaged file or, if the group
   // `pins_damage` in the log, free some of its entries. ApproveRepair makes it overdue.
   bool AwaitsRepairApproval(bool pins_damage) const;
   void ApproveRepair() { is_repair_approved_ = true; }
+  bool IsRepairApproved() const { return is_repair_approved_; }
 
   // Discards the entries that the last written snapshot covers. Returns false if that was done.
   bool CompactLog();

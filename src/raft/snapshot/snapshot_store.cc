@@ -122,6 +122,7 @@ void SnapshotStore::StartJob(Job job, BackgroundExecutor executor, const Snapsho
 
 std::shared_ptr<SnapshotImage> SnapshotStore::EndJob() {
   file_bytes_ = image_->GetSizeBytes();
+  has_cancelled_job_ = false;
   job_ = Job::kNone;
   steps_.reset();
   return std::move(image_);
@@ -132,6 +133,7 @@ std::shared_ptr<SnapshotImage> SnapshotStore::EndJob() {
 void SnapshotStore::CancelJob() {
   if (job_ == Job::kWrite || job_ == Job::kReceive) {
     RIDGEWAY_COVER("raft.snapshot_cancelled");
+    has_cancelled_job_ = true;
     loop_.RunInBackground(
         BackgroundExecutor::kBulk, [image = image_] { image->Abandon(); }, [] {});
   }

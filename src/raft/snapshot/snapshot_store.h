@@ -48,6 +48,10 @@ class SnapshotStore {
   bool IsWriting() const { return job_ == Job::kWrite; }
   uint64_t GetFileBytes() const { return file_bytes_; }
 
+  // True from a cancellation until a job succeeds. A step that was queued may have replaced the
+  // file.
+  bool HasCancelledJob() const { return has_cancelled_job_; }
+
   // The size of the unfinished file that will replace the present one.
   uint64_t GetPartialBytes() const { return IsIdle() || IsLoading() ? 0 : image_->GetSizeBytes(); }
 
@@ -109,6 +113,7 @@ class SnapshotStore {
   std::unique_ptr<BackgroundSteps> steps_;
   Reception reception_;
   uint64_t file_bytes_ = 0;
+  bool has_cancelled_job_ = false;
 };
 
 }  // namespace ridgeway::raft

@@ -19,7 +19,10 @@ Result<bool> SnapshotVerifier::VerifyNextBlocks() {
   std::string_view block;
   for (size_t read_bytes = 0; read_bytes < kFileCheckStepBytes; read_bytes += block.size()) {
     RIDGEWAY_ASSIGN_OR_RETURN(has_block, reader_->ReadBlock(block));
-    if (!has_block) return false;
+    if (has_block) continue;
+    if (has_expected_position_) return false;
+    return Status(ErrorCode::kExists,
+                  GetSnapshotFileName(group_) + ": another program has replaced the file");
   }
   return true;
 }
@@ -33,6 +36,7 @@ Status SnapshotVerifier::OpenReader() {
                   fmt::format("{} is no snapshot of group {} at index {} or later", name, group_,
                               min_index_));
   }
+  has_expected_position_ = header->position == expected_position_;
   reader_ = std::move(reader);
   return {};
 }

@@ -11,10 +11,15 @@ namespace ridgeway::raft {
 class SnapshotVerifier {
  public:
   // The file must cover the log up to `min_index`.
-  SnapshotVerifier(FileSystem& file_system, GroupId group, LogIndex min_index)
-      : file_system_(file_system), group_(group), min_index_(min_index) {}
+  SnapshotVerifier(FileSystem& file_system, GroupId group, LogIndex min_index,
+                   LogPosition expected_position)
+      : file_system_(file_system),
+        group_(group),
+        min_index_(min_index),
+        expected_position_(expected_position) {}
 
-  // See FileCheck::run_step.
+  // See FileCheck::run_step. Fails with exists if the file is intact, but has another position than
+  // `expected_position`.
   Result<bool> VerifyNextBlocks();
 
  private:
@@ -23,6 +28,8 @@ class SnapshotVerifier {
   FileSystem& file_system_;
   GroupId group_;
   LogIndex min_index_;
+  LogPosition expected_position_;
+  bool has_expected_position_ = false;
   std::unique_ptr<SnapshotReader> reader_;
   FileIdentity identity_;  // Of the file of `reader_`.
 };

@@ -10,8 +10,9 @@ namespace {
 
 constexpr size_t kMinReadBytes = 256 << 10;
 
-// Stores each checkpoint of `segment` in `found`, up to the first that has `block_bytes`.
-Status SearchSegment(const Segment& segment, std::optional<Checkpoint>& found) {
+// Stores each accepted checkpoint of `segment` in `found`, up to the first that has `block_bytes`.
+Status SearchSegment(const Segment& segment, absl::FunctionRef<bool(const Checkpoint&)> predicate,
+                     std::optional<Checkpoint>& found) {
   BufferedReader reader(segment.file, kMinReadBytes);
   for (uint64_t offset = 0; offset < segment.size_bytes; offset += kMinBlockBytes) {
     RIDGEWAY_ASSIGN_OR_RETURN(block, reader.Read(offset, kMinBlockBytes));
@@ -26,7 +27,7 @@ Status SearchSegment(const Segment& segment, std::optional<Checkpoint>& found) {
     Record record;
     Checkpoint checkpoint;
     if (!DecodeRecord(records, record) || record.kind != RecordKind::kCheckpoint ||
-        !DecodeCheckpoint(record.data, checkpoint)) {
+        !DecodeCheckpoint(record.data, checkpoint) || !predicate(checkpoint)) {
       continue;
     }
     found = checkpoint;
@@ -38,13 +39,18 @@ Status SearchSegment(const Segment& segment, std::optional<Checkpoint>& found) {
 }  // namespace
 
 Result<Checkpoint> FindAnyCheckpoint(FileSystem& file_system) {
+  return FindCheckpoint(file_system, [](const Checkpoint&) { return true; });
+}
+
+Result<Checkpoint> FindCheckpoint(FileSystem& file_system,
+                                  absl::FunctionRef<bool(const Checkpoint&)> predicate) {
   RIDGEWAY_ASSIGN_OR_RETURN(names, file_system.ListFiles());
   std::optional<Checkpoint> found;
   for (const std::string& name : names) {
     const std::optional<BatchLocation> location = ParseSegmentName(name);
     if (!location || location->pack_count > 0) continue;
     RIDGEWAY_ASSIGN_OR_RETURN(segment, OpenSegment(file_system, *location));
-    RIDGEWAY_RETURN_IF_ERROR(SearchSegment(segment, found));
+    RIDGEWAY_RETURN_IF_ERROR(SearchSegment(segment, predicate, found));
     if (found && found->block_bytes != 0) break;
   }
   if (!found) return Status(ErrorCode::kNotFound, "no log segment has a checkpoint");

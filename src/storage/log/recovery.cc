@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "base/errors.h"
@@ -29,6 +30,25 @@ class Recovery {
     recovered_ = {};
     RIDGEWAY_RETURN_IF_ERROR(OpenSegments());
     RIDGEWAY_RETURN_IF_ERROR(ReopenOrCreate());
+    return TakeState();
+  }
+
+  // For a directory into which files of another log were copied. Each ignores the packed segments
+  // that the salt cannot read; the replay still fails if it needs one of them.
+  Result<LogState> RunWithOwnSegments(const Manifest& manifest) {
+    RIDGEWAY_RETURN_IF_ERROR(OpenOwnSegments(manifest));
+    RIDGEWAY_RETURN_IF_ERROR(Reopen(manifest));
+    return TakeState();
+  }
+  Result<LogState> RunWithCheckpoint(const Checkpoint& checkpoint) {
+    RIDGEWAY_RETURN_IF_ERROR(OpenOwnSegments({checkpoint.salt, checkpoint.block_bytes}));
+    RIDGEWAY_RETURN_IF_ERROR(ReopenFromCheckpoint(
+        checkpoint, Status(ErrorCode::kCorruption, "it does not match the log")));
+    return TakeState();
+  }
+
+ private:
+  LogState TakeState() {
     if (state_.position_file) state_.position_file->Create(state_.position);
     const Segment& current = segments_.back();
     for (Segment& segment : segments_) {
@@ -37,7 +57,20 @@ class Recovery {
     return std::move(state_);
   }
 
- private:
+  Status OpenOwnSegments(const Manifest& manifest) {
+    recovered_ = {};
+    RIDGEWAY_RETURN_IF_ERROR(OpenSegments());
+    for (Segment& segment : std::exchange(segments_, {})) {
+      if (segment.pack_count > 0) {
+        RIDGEWAY_ASSIGN_OR_RETURN(opened, OpenSegment(file_system_, segment.GetLocation(0)));
+        RIDGEWAY_ASSIGN_OR_RETURN(header, SegmentReader(manifest, opened).ReadHeader(0));
+        if (!header) continue;
+      }
+      segments_.push_back(std::move(segment));
+    }
+    return {};
+  }
+
   Status OpenSegments() {
     const auto names = file_system_.ListFiles();
     if (!names.ok()) return names.status();
@@ -94,13 +127,17 @@ class Recovery {
       return Status(ErrorCode::kCorruption, fmt::format("no copy of {} is usable: {}",
                                                         kManifestName, read_status.message()));
     }
-    state_.manifest = {checkpoint->salt, checkpoint->block_bytes};
+    return ReopenFromCheckpoint(*checkpoint, read_status);
+  }
+
+  Status ReopenFromCheckpoint(const Checkpoint& checkpoint, const Status& cause) {
+    state_.manifest = {checkpoint.salt, checkpoint.block_bytes};
     RIDGEWAY_RETURN_IF_ERROR(ReplayLog());
     recovered_.may_lack_segments = true;
     RIDGEWAY_RETURN_IF_ERROR(WriteBootBatch());
     state_.manifest.started_generation = segments_.back().generation;
     RIDGEWAY_RETURN_IF_ERROR(WriteManifest(file_system_, state_.manifest));
-    spdlog::warn("event=file_repaired file={} cause=[{}]", kManifestName, read_status.ToString());
+    spdlog::warn("event=file_repaired file={} cause=[{}]", kManifestName, cause.ToString());
     return {};
   }
 
@@ -357,7 +394,31 @@ class Recovery {
 Result<LogState> RecoverLog(FileSystem& file_system, const SharedLogOptions& options,
                             const Manifest& new_manifest, ReserveFile& reserve_file,
                             RecoveredLog& recovered) {
-  return Recovery(file_system, options, new_manifest, reserve_file, recovered).Run();
+  const auto create_recovery = [&] {
+    return Recovery(file_system, options, new_manifest, reserve_file, recovered);
+  };
+  Result<LogState> first_result = create_recovery().Run();
+  if (first_result.code() != ErrorCode::kCorruption) return first_result;
+
+  // The caller discards a corrupt log, so first try each other way to read it.
+  std::set<uint64_t> tried_salts;
+  if (const Result<Manifest> manifest = ReadManifest(file_system); manifest.ok()) {
+    tried_salts.insert(manifest->salt);
+    Result<LogState> result = create_recovery().RunWithOwnSegments(*manifest);
+    if (result.code() != ErrorCode::kCorruption) return result;
+  }
+  const auto is_candidate = [&](const Checkpoint& checkpoint) {
+    return IsValidBlockSize(checkpoint.block_bytes) && checkpoint.owner == options.owner &&
+           !tried_salts.contains(checkpoint.salt);
+  };
+  while (true) {
+    const Result<Checkpoint> checkpoint = FindCheckpoint(file_system, is_candidate);
+    if (checkpoint.code() == ErrorCode::kNotFound) return first_result;
+    if (!checkpoint.ok()) return checkpoint.status();
+    tried_salts.insert(checkpoint->salt);
+    Result<LogState> result = create_recovery().RunWithCheckpoint(*checkpoint);
+    if (result.code() != ErrorCode::kCorruption) return result;
+  }
 }
 
 }  // namespace ridgeway::wal

@@ -228,7 +228,7 @@ std::vector<FileCheck> SegmentPool::CreateFileChecks() {
     manifest_repair_time_ = loop_.Now();
     Maintain();
   };
-  AddAtomicFileChecks(file_system_, kManifestName, repair_manifest, checks);
+  manifest_checker_->AddChecks(repair_manifest, checks);
   return checks;
 }
 
@@ -261,13 +261,15 @@ void SegmentPool::StoreManifest() {
   manifest_.started_generation = synced_generation_;
   if (manifest_repair_time_ <= loop_.Now())
     manifest_repair_time_ = loop_.Now() + kManifestRepairInterval;
-  RunStep([&file_system = file_system_,
-           manifest = manifest_] { return WriteManifest(file_system, manifest); },
-          [this](const Status& status) {
-            if (!status.ok()) return;
-            manifest_repair_time_ = TimePoint::max();
-            for (const std::string& name : GetCopyNames(kManifestName)) damage_.RecordRepair(name);
-          });
+  RunStep(
+      [&file_system = file_system_, checker = manifest_checker_, manifest = manifest_] {
+        return checker->TrackWrite([&] { return WriteManifest(file_system, manifest); });
+      },
+      [this](const Status& status) {
+        if (!status.ok()) return;
+        manifest_repair_time_ = TimePoint::max();
+        for (const std::string& name : GetCopyNames(kManifestName)) damage_.RecordRepair(name);
+      });
 }
 
 void SegmentPool::Maintain() {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "storage/atomic_file_checker.h"
 #include "storage/log/segment_packer.h"
 #include "storage/shared_log.h"
 
@@ -91,6 +92,8 @@ class SegmentPool {
   FileSystem& file_system_;
   const SharedLogOptions options_;
   Manifest manifest_;
+  const std::shared_ptr<AtomicFileChecker> manifest_checker_ =
+      std::make_shared<AtomicFileChecker>(file_system_, kManifestName);
   SegmentFiles files_;
   Index& index_;
   DamageRegistry& damage_;

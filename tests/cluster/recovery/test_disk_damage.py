@@ -127,6 +127,20 @@ def test_graceful_stop_completes_the_repair_of_the_last_copy(create_cluster):
         cluster.run("lookup", "/acknowledged")
 
 
+def test_stop_fails_and_names_the_files_that_it_cannot_repair(create_cluster):
+    cluster = create_cluster()
+    cluster.stop_nodes(3)
+    with run_nodes(cluster, 3) as (process,):
+        wait_until(lambda: cluster.get_status()["settled"], "node 3 has started")
+        for number in (2, 3):
+            shutil.rmtree(cluster.get_node_directory(number) / "data")
+        process.terminate()
+        result = cluster.run("cluster", "stop", "--directory", cluster.directory, "--node", 2,
+                             expected_status=1)
+        assert re.search("(?s)node-2 has stopped with damaged files.*identity", result.stderr)
+        assert process.wait(timeout=60) == 1
+
+
 @pytest.mark.parametrize("copy_file", [replace_with_copy, overwrite_with_copy])
 def test_check_repairs_segments_that_have_become_copies(create_cluster, copy_file):
     cluster = create_cluster()

@@ -69,6 +69,31 @@ TEST_P(FileDamageTest, DamageToBothCopiesOnEveryNodeLosesNothing) {
   }
 }
 
+TEST_P(FileDamageTest, SmallFilesOfAnotherNodeLoseNothing) {
+  StartCluster({});
+  FillAllShards("/a");
+  const std::vector<NodeId> ids = {GetId(0), GetId(1), GetId(2)};
+  for (const std::vector<std::string>& names :
+       {std::vector<std::string>{"log.manifest"}, {"identity"}, {"identity", "log.manifest"}}) {
+    std::map<std::string, std::string> contents;
+    for (const std::string& name : names) {
+      const auto file =
+          cluster_->GetMachine(0).GetDisk().Open(name, FileSystem::OpenMode::kExisting);
+      contents[name] = contents[name + ".copy"] = *(*file)->Read(0, *(*file)->GetSize());
+    }
+    RestartWithDamage([&](Disk& disk) {
+      for (const auto& [name, bytes] : contents)
+        ASSERT_TRUE(
+            (*disk.Open(name, FileSystem::OpenMode::kCreateOrTruncate))->Write(0, bytes).ok());
+    });
+    for (size_t index = 0; index < ids.size(); ++index) {
+      ASSERT_NE(cluster_->FindMember(index), nullptr);
+      ASSERT_EQ(GetId(index), ids[index]);
+    }
+    ExpectFilledDirectory("/a");
+  }
+}
+
 TEST_P(FileDamageTest, OnlyNodeRestoresItsIdentityFromItsLog) {
   StartCluster({.node_count = 1});
   FillAllShards("/a");

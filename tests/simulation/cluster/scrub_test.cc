@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
 #include "shard/state/shard_state.h"
@@ -322,6 +323,61 @@ TEST_P(ScrubTest, GracefulStopAbandonsAnImpossibleRepair) {
   EXPECT_TRUE(cluster_->GetMachine(0).IsRunning());
   simulator_.RunFor(7s);
   EXPECT_FALSE(cluster_->GetMachine(0).IsRunning());
+  ASSERT_EQ(cluster_->GetStopErrors().size(), 1);
+  EXPECT_THAT(cluster_->GetStopErrors()[0].message(),
+              testing::AllOf(HasSubstr("snapshot-1"), HasSubstr("no_space")));
+}
+
+// Both the pass and the write of the snapshot take longer than the timeout for their progress.
+TEST_P(ScrubTest, GracefulStopCompletesASlowRepair) {
+  StartFilledCluster(1h, /*node_count=*/1);
+  for (int index = 0; index < 1000; ++index) {
+    CreateOptions options;
+    for (int count = 0; count < 500; ++count)
+      options.locations.push_back({1, simulator_.GetRandom().Generate()});
+    ASSERT_EQ(Await([&](auto done) { client_->Create(fmt::format("/{}", index), options, done); }),
+              ErrorCode::kOk);
+  }
+  simulator_.RunFor(10s);
+  GetDisk(0).FlipBit("snapshot-1", *OpenFile(0, "snapshot-1")->GetSize() - 20);
+  GetDisk(0).GetConditions().min_latency = GetDisk(0).GetConditions().max_latency = 3s;
+  cluster_->StopNode(0);
+  ASSERT_TRUE(simulator_.RunUntil([&] { return !cluster_->GetMachine(0).IsRunning(); }, 1h));
+  EXPECT_THAT(cluster_->GetStopErrors(), IsEmpty());
+  GetDisk(0).GetConditions() = {};
+  cluster_->StartNode(0);
+  EXPECT_EQ(Lookup("/999"), ErrorCode::kOk);
+}
+
+TEST_P(ScrubTest, RepairsValidFilesThatAreNotItsOwn) {
+  StartFilledCluster();
+  const auto read_file = [this](size_t index, const std::string& name) {
+    const std::unique_ptr<File> file = OpenFile(index, name);
+    return *file->Read(0, *file->GetSize());
+  };
+  std::map<std::string, std::string> replacements;
+  for (const std::string name : {"cluster-map", "cluster-map.copy"})
+    replacements[name] = read_file(1, name);
+  pb::ControlRequest request;
+  request.mutable_set_balancer()->set_enabled(false);  // Each node then writes its whole map.
+  ASSERT_TRUE(cluster_->Control(request).ok());
+  simulator_.RunFor(2s);
+  ASSERT_EQ(Create("/later"), ErrorCode::kOk);
+  FlipBits(0, "snapshot-1");
+  ExpectRepair(0);  // Writes a later snapshot than the other nodes have.
+  for (const std::string_view prefix : {"identity", "log.manifest", "snapshot-1"}) {
+    for (const std::string& name : ListFiles(0, prefix)) replacements[name] = read_file(0, name);
+  }
+  for (const auto& [name, contents] : replacements) {
+    SCOPED_TRACE(name);
+    ASSERT_TRUE(read_file(1, name) != contents);
+    const uint64_t repair_count = GetMetrics(1).repaired_file_count;
+    const std::unique_ptr<File> file = OpenFile(1, name);
+    ASSERT_TRUE(file->Truncate(0).ok() && file->Write(0, contents).ok() && file->Sync().ok());
+    ExpectRepair(1);
+    EXPECT_EQ(GetMetrics(1).repaired_file_count, repair_count + 1);
+  }
+  ExpectPowerLossOfAllNodesLosesNothing();
 }
 
 // An expected failure, for docs/known-issues.md.

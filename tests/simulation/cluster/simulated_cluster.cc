@@ -162,7 +162,10 @@ void SimulatedCluster::StartNode(size_t index) {
 void SimulatedCluster::StopNode(size_t index) {
   const Slot& slot = slots_.at(index);
   if (!slot.machine->IsRunning()) return;
-  slot.node->Stop([this, index, &process = *slot.process] { ScheduleExit(index, process); });
+  slot.node->Stop([this, index, &process = *slot.process](const Status& status) {
+    if (!status.ok()) stop_errors_.push_back(status);
+    ScheduleExit(index, process);
+  });
 }
 
 void SimulatedCluster::ScheduleExit(size_t index, Process& process) {

@@ -77,6 +77,8 @@ class SimulatedCluster {
 
   // The errors with which nodes have exited.
   const std::vector<Status>& GetFatalErrors() const { return fatal_errors_; }
+  // The same after StopNode.
+  const std::vector<Status>& GetStopErrors() const { return stop_errors_; }
 
   // Sends one request over TCP, again after each 500 ms of silence, and waits for its reply.
   Result<ReceivedReply> Send(size_t index, GroupId destination, Request request,
@@ -119,6 +121,7 @@ class SimulatedCluster {
   uint64_t last_request_id_ = 0;
   uint32_t last_pid_ = 0;
   std::vector<Status> fatal_errors_;
+  std::vector<Status> stop_errors_;
 };
 
 }  // namespace ridgeway::simulation

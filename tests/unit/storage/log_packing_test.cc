@@ -144,6 +144,21 @@ TEST_F(LogPackingTest, DamageToPackedSegmentIsCorruption) {
   }
 }
 
+TEST_F(LogPackingTest, PackedSegmentsOfAnotherLogAreIgnored) {
+  CommitSlowly(1, 1, 100, 60);
+  machine.Kill();
+  const auto source = disk.Open(GetSegmentName(2, 1), FileSystem::OpenMode::kExisting);
+  const std::string contents = *(*source)->Read(0, *(*source)->GetSize());
+  // A header is valid only under the name for which it was written.
+  for (const std::string& name : {GetSegmentName(3, 7), GetSegmentName(900, 1)}) {
+    const auto file = disk.Open(name, FileSystem::OpenMode::kCreateOrTruncate);
+    ASSERT_TRUE((*file)->Write(0, contents).ok());
+  }
+  ASSERT_EQ(Restart().message(), "");
+  EXPECT_FALSE(recovered.may_lack_segments);
+  ExpectAllEntries(1);
+}
+
 TEST_F(LogPackingTest, PackingDoesNotHideDamageToItsSource) {
   CommitSlowly(1, 1, 3);
   disk.FlipBit(GetSegmentName(1), 2 * options.block_bytes + wal::kBatchHeaderBytes);
