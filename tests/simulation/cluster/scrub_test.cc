@@ -362,9 +362,15 @@ TEST_P(ScrubTest, RepairsValidFilesThatAreNotItsOwn) {
   request.mutable_set_balancer()->set_enabled(false);  // Each node then writes its whole map.
   ASSERT_TRUE(cluster_->Control(request).ok());
   simulator_.RunFor(2s);
-  ASSERT_EQ(Create("/later"), ErrorCode::kOk);
-  FlipBits(0, "snapshot-1");
-  ExpectRepair(0);  // Writes a later snapshot than the other nodes have.
+  // The repair writes a later snapshot than node 1 has, unless the create has made one due there.
+  for (int count = 0; count == 0 || read_file(0, "snapshot-1") == read_file(1, "snapshot-1");
+       ++count) {
+    ASSERT_LT(count, 10);
+    ASSERT_EQ(Create(fmt::format("/later-{}", count)), ErrorCode::kOk);
+    simulator_.RunFor(5s);
+    FlipBits(0, "snapshot-1");
+    ExpectRepair(0);
+  }
   for (const std::string_view prefix : {"identity", "log.manifest", "snapshot-1"}) {
     for (const std::string& name : ListFiles(0, prefix)) replacements[name] = read_file(0, name);
   }
