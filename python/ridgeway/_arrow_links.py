@@ -5,13 +5,14 @@ fsspec lists a link with the type "other", which pyarrow omits from a dataset wi
 
 from __future__ import annotations
 
+import errno
 import functools
 import posixpath
 from collections.abc import Callable, Iterator
 from types import ModuleType
 from typing import Any
 
-from ridgeway._links import DANGLING_LINK_ERRNOS
+from ridgeway._links import UNREADABLE_TARGET_ERRNOS
 from ridgeway._wrappers import find_wrapped_ridgeway, list_layer_paths, list_layers
 
 
@@ -23,9 +24,12 @@ def _follow_links(module: ModuleType, file_system: Any, list_files: Callable[[An
     yield from (info for info in infos if info.type != module.FileType.Unknown)
     links = [info for info in infos if info.type == module.FileType.Unknown]
     link_paths = [list_layer_paths(file_system, link.path)[-1] for link in links]
-    targets = follower.find_targets(link_paths, DANGLING_LINK_ERRNOS)
+    targets = follower.find_targets_or_errors(link_paths, UNREADABLE_TARGET_ERRNOS)
     for link, link_path, target in zip(links, link_paths, targets):
-        if target is None:
+        if isinstance(target, OSError) and target.errno == errno.EACCES:
+            # A dataset then fails when it opens the link, unless it ignores that name.
+            yield module.FileInfo(link.path, module.FileType.File)
+        elif target is None or isinstance(target, OSError):
             yield link
         elif target.type == "file":
             yield module.FileInfo(link.path, module.FileType.File, size=target.size,

@@ -21,6 +21,9 @@ MISSING_PATH_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG, errno.EL
 # A link in the trash fails with EINVAL: its target is not defined there.
 DANGLING_LINK_ERRNOS = (*MISSING_PATH_ERRNOS, errno.EINVAL)
 
+# As in LocalFileSystem, a listing gives such a link the size 0.
+UNREADABLE_TARGET_ERRNOS = (*DANGLING_LINK_ERRNOS, errno.EACCES)
+
 _FINAL_DOTS = re.compile(r"(?:/+\.)+\Z")
 
 
@@ -65,12 +68,17 @@ class LinkFollower:
     def find_targets(self, paths: List[str],
                      ignored_errnos: Collection[int] = ()) -> List[Entry | None]:
         """Takes one batch. A path that is missing, or that has an ignored error, gives None."""
-        targets = []
-        for result in _native.resolve_links_of_many(self._client._get_connection(), paths, True):
-            if isinstance(result, OSError) and result.errno not in ignored_errnos:
+        return [None if isinstance(target, OSError) else target
+                for target in self.find_targets_or_errors(paths, ignored_errnos)]
+
+    def find_targets_or_errors(self, paths: List[str],
+                               returned_errnos: Collection[int]) -> List[Entry | OSError | None]:
+        """Takes one batch. A missing path gives None. Raises each error that it does not return."""
+        results = _native.resolve_links_of_many(self._client._get_connection(), paths, True)
+        for result in results:
+            if isinstance(result, OSError) and result.errno not in returned_errnos:
                 raise result
-            targets.append(None if isinstance(result, OSError) else result[1])
-        return targets
+        return [result if isinstance(result, OSError) else result[1] for result in results]
 
     def lookup(self, path: str) -> Entry:
         return self.resolve_existing(path)[1]
@@ -79,10 +87,10 @@ class LinkFollower:
         return self.resolve_existing(path)[0]
 
     def sum_sizes(self, directory: str) -> int:
-        """The shards sum the files below `directory`. A link counts with its target's size."""
+        """The shards sum the files below `directory`. A link counts with its size in a listing."""
         size_bytes, link_paths = next(self.scan_directory(directory, lambda root: iter([
             _native.sum_sizes_and_list_links(self._client._get_connection(), root)])))
-        targets = self.find_targets(link_paths, DANGLING_LINK_ERRNOS)
+        targets = self.find_targets(link_paths, UNREADABLE_TARGET_ERRNOS)
         return size_bytes + sum(target.size for target in targets if target is not None)
 
     def list(self, path: str, prefix: str = "") -> Iterator[Entry]:

@@ -15,7 +15,7 @@ import os
 import posixpath
 import re
 import weakref
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import PurePosixPath
 from typing import Any
 
@@ -27,7 +27,7 @@ from ridgeway._cache_files import adapt_cache_files, download_cached_copy
 from ridgeway._call_stack import find_wrapper_exception, is_called_by_cache_download
 from ridgeway._contents import Contents, FileReader
 from ridgeway._errors import is_refusal
-from ridgeway._links import (DANGLING_LINK_ERRNOS, MISSING_PATH_ERRNOS, LinkFollower,
+from ridgeway._links import (MISSING_PATH_ERRNOS, UNREADABLE_TARGET_ERRNOS, LinkFollower,
                              create_missing_path_error)
 from ridgeway._native import check_write
 from ridgeway._native import describe_entry as _describe_entry
@@ -42,9 +42,6 @@ from ridgeway.object_store import FsspecObjectStore, ObjectStore
 
 # Before 2023.9, find omits its root, and expand_path may pass a maxdepth of 0 that stands for 1.
 _IS_LEGACY_FSSPEC = [int(part) for part in re.findall(r"\d+", fsspec.__version__)] < [2023, 9]
-
-# As in LocalFileSystem, a listing gives such a link the size 0.
-_UNREADABLE_TARGET_ERRNOS = (*DANGLING_LINK_ERRNOS, errno.EACCES)
 
 _MAX_CACHED_STORE_OBJECT_COUNT = 16
 
@@ -221,11 +218,11 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         check_write(self.client._get_connection(), resolved_path)
         return resolved_path, entry
 
-    def _add_target_sizes(self, items: Iterable[dict[str, Any]],
-                          ignored_errnos: Collection[int] = _UNREADABLE_TARGET_ERRNOS) -> None:
+    def _add_target_sizes(self, items: Iterable[dict[str, Any]]) -> None:
         """Gives each link of a listing the size of its target."""
         if links := [item for item in items if "islink" in item]:
-            targets = self._follower.find_targets([link["name"] for link in links], ignored_errnos)
+            targets = self._follower.find_targets([link["name"] for link in links],
+                                                  UNREADABLE_TARGET_ERRNOS)
             for link, target in zip(links, targets):
                 link["size"] = 0 if target is None else target.size
 
@@ -480,9 +477,6 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         if total and maxdepth is None and self.isdir(path):
             return self._follower.sum_sizes(self._strip_protocol(path))
         items = self.find(path, maxdepth, withdirs, detail=True, **options)
-        # Unlike a listing, a sum must not hide a missing grant for a target.
-        self._add_target_sizes((item for item in items.values() if not item["size"]),
-                               DANGLING_LINK_ERRNOS)
         sizes = {name: item["size"] for name, item in items.items()}
         return sum(sizes.values()) if total else sizes
 

@@ -135,15 +135,29 @@ def test_timeout_bounds_all_lookups_of_a_resolution(cluster, file_system, direct
         ridgeway.Client(cluster.config_path, timeout=0.2).resolve_path(f"{directory}/0")
 
 
-def test_sum_reports_a_target_without_a_grant(cluster, file_system, directory, latest, tmp_path):
+def test_sum_omits_a_target_without_a_grant(cluster, file_system, directory, latest, tmp_path):
     file_system.mkdir(f"{directory}/v2")
     file_system.symlink("../v1/file", f"{directory}/v2/file")
     config_path = cluster.issue_config(tmp_path, "reader", "--read", f"{directory}/v2")
     reader = fsspec.filesystem("ridgeway", config=config_path)
     assert [item["size"] for item in reader.ls(f"{directory}/v2")] == [0]
-    for total in (True, False):
-        with pytest.raises(PermissionError):
-            reader.du(f"{directory}/v2", total=total)
+    assert reader.du(f"{directory}/v2") == 0
+    assert reader.du(f"{directory}/v2", total=False) == {f"{directory}/v2/file": 0}
+
+
+def test_pyarrow_fails_only_if_it_opens_a_target_without_a_grant(cluster, file_system, directory,
+                                                                 tmp_path):
+    pyarrow = pytest.importorskip("pyarrow")
+    parquet = pytest.importorskip("pyarrow.parquet")
+    file_system.makedirs(f"{directory}/.venv")
+    parquet.write_table(pyarrow.table({"value": [1]}), f"{directory}/part", filesystem=file_system)
+    file_system.symlink("/usr/bin/python3", f"{directory}/.venv/python")
+    config_path = cluster.issue_config(tmp_path, "reader", "--read", directory)
+    reader = fsspec.filesystem("ridgeway", config=config_path, object_store=tmp_path / "objects")
+    assert parquet.read_table(directory, filesystem=reader)["value"].to_pylist() == [1]
+    file_system.symlink("/another-team/part", f"{directory}/second-part")
+    with pytest.raises(PermissionError):
+        parquet.read_table(directory, filesystem=reader)
 
 
 def test_reader_follows_a_repair_after_its_link_is_switched(file_system, directory, latest):

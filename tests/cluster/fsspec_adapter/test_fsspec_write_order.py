@@ -111,7 +111,7 @@ def test_write_after_an_overwrite_is_kept(file_system, directory, path):
 
 
 def test_interrupted_open_stores_nothing(file_system, directory):
-    with (mock.patch("ridgeway._native.resolve_links", side_effect=KeyboardInterrupt),
+    with (mock.patch("ridgeway._writers.WriteOrder", side_effect=KeyboardInterrupt),
           pytest.raises(KeyboardInterrupt)):
         file_system.open(f"{directory}/new", "wb")
     assert read_tree(file_system, directory) == {}
