@@ -8,4 +8,4 @@
 
 **Fix.** A failure discards an overwrite, which only its own processes publish. The mount reads the process's exit code. `rename` fails while a descriptor has lost changes. A failed write is undone, and its pages are invalidated. See [the rules](../design/mount-rules.md).
 
-**Tests.** The first tests of `test_mount_failures.py`, and `test_killed_overwrite_is_not_published_by_another_task`.
+**Tests.** The first tests of `test_mount_failures.py`, `test_fsync_of_an_overwrite_publishes_for_a_child_and_fails_for_others`, and `test_killed_overwrite_is_not_published_by_another_task`.

@@ -8,4 +8,4 @@
 
 **Fix.** The inode stands for the id, and changes verify it first. Callers share the refresh, and get the remaining TTL. The kernel clears the bits. See [the rules](../design/mount-rules.md).
 
-**Tests.** `test_descriptor_does_not_reach_the_replacement_of_its_directory`, `AllConcurrentCallersWaitForTheRefreshOfADirectory`, `test_truncating_open_clears_the_set_id_bits`.
+**Tests.** `test_descriptor_does_not_reach_the_replacement_of_its_directory`, `test_descriptor_works_again_once_its_tree_is_back`, `AllConcurrentCallersWaitForTheRefreshOfADirectory`, `test_truncating_open_clears_the_set_id_bits`.

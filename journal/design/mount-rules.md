@@ -30,7 +30,8 @@ because its own last page can be locked.
 With atomic `O_TRUNC` the kernel sets its size to 0 twice, once without the inode lock, so an appender's offset can be wrong in both directions. No rule in the daemon ordered all of those appends correctly.
 Without that capability, the truncation is a `SETATTR` under the lock, which also clears the set-ID bits. It looks like `truncate(2)`, except that it follows the thread's `open` without a lookup.
 
-An overwrite is published by the `close` of a process that has opened or written it. Leaving the opener out would have lost the log of a killed `job > log`. The rule for failed writes applies only if
+An overwrite is published by the `close` of a process that has opened or written it. Leaving the opener out would have lost the log of a killed `job > log`. A reader's `fsync` first succeeded without publishing, and a tester lost the data of a program that ran `sync FILE`.
+It now publishes for the writers' descendants, and fails for others. The rule for failed writes applies only if
 `O_TRUNC` dropped bytes: for a new file, it would lose output and protect nothing.
 
 ## 3. Completed writes are stored
@@ -62,6 +63,8 @@ A lookup takes such requests for complete after 2 s, or if they are its own thre
 A directory's inode stands for its id, and all callers share its refresh. The service takes only paths, so each change and listing first looks its directory up, and a delete names the version that it saw before that.
 A lookup does so only while the directory is open, and in the same round trip. From a working directory, it can therefore read a replacement for one TTL. The verification gives up after 0.5 s, so that an ancestor's
 shard blocks nothing. A condition on the parent's id in the servers would close both gaps, and save the round trip.
+
+A stale directory is looked up again before a call fails. The first version did not do so for ancestors, and a tester's job stayed stale after `trash restore`.
 
 A create that loses a race opens the winner's file, if the mode certainly allows it. To reply only after the create would have divided the rate of creates in one directory by 3.5.
 

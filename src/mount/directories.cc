@@ -23,12 +23,20 @@ Async<Status> FileSystem::OpenDirectory(NodeId id, ThreadId thread) {
   co_return Status();
 }
 
-// Fails if the directory's path is known to lead elsewhere.
-Status FileSystem::CheckPath(const Node& directory) {
-  for (const Node* node = &directory; node != nullptr; node = node->parent.get()) {
-    if (node->is_stale) return MakeStaleError();
+bool FileSystem::HasStalePath(const Node& directory) {
+  const Node* node = &directory;
+  while (node != nullptr && !node->is_stale) node = node->parent.get();
+  return node != nullptr;
+}
+
+// Fails unless each stale directory of the path is back, as from the trash.
+Async<Status> FileSystem::RevivePath(NodePointer directory) {
+  for (NodePointer node = directory; node; node = node->parent) {
+    if (!node->is_stale) continue;
+    RIDGEWAY_CO_RETURN_IF_ERROR(co_await AwaitRefresh(node, loop_.Now(), kMaxVerificationWait));
+    if (node->is_stale) co_return MakeStaleError();
   }
-  return {};
+  co_return Status();
 }
 
 // Fails for the root if that no longer exists. The root follows its path.
@@ -92,7 +100,7 @@ Async<Status> FileSystem::RefreshDirectoryBriefly(NodePointer directory) {
 Async<Status> FileSystem::VerifyDirectory(NodePointer directory, TimePoint min_start) {
   if (!directory->parent) co_return Status();
   RIDGEWAY_CO_RETURN_IF_ERROR(co_await AwaitRefresh(directory, min_start, kMaxVerificationWait));
-  co_return CheckPath(*directory);
+  co_return co_await RevivePath(directory);
 }
 
 // After an error that a cached directory may have caused, drops those that no longer exist.

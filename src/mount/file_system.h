@@ -207,7 +207,8 @@ class FileSystem {
   Async<Result<NodeInfo>> LookupEntry(NodePointer parent, std::string_view name, ThreadId thread);
 
   // directories.cc
-  static Status CheckPath(const Node& directory);
+  static bool HasStalePath(const Node& directory);
+  Async<Status> RevivePath(NodePointer directory);
   Async<Status> RefreshDirectory(NodePointer directory);
   std::shared_ptr<DirectoryRefresh> StartRefresh(const NodePointer& directory);
   Async<Status> AwaitRefresh(NodePointer directory, TimePoint min_start, Duration max_wait);
@@ -232,6 +233,7 @@ class FileSystem {
   Async<Status> RetainObjects(const std::vector<NodePointer>& nodes);  // Requires their locks.
   Async<Status> PrepareOpen(NodePointer node, OpenMode mode, ThreadId thread);
   Async<Status> CheckWritable(NodePointer node);
+  Async<Status> CheckOverwriter(NodePointer node, ThreadId thread);  // Requires its lock.
   Async<Status> PublishAtClose(Handle& handle, ThreadId thread);
 
   // versions.cc. AdoptEntry, Revalidate and DiscardDraft require the node's lock.

@@ -26,8 +26,9 @@ class Host {
   // `done` on the loop. That waits for the reads and writes of those pages, and writes dirty ones.
   virtual void InvalidatePages(NodeId id, uint64_t offset, Task done) = 0;
 
-  // These two block, so only workers call them. They return 0 and false if the answer is unknown.
+  // These three block, so only workers call them. They return 0 and false if the answer is unknown.
   virtual pid_t GetProcessId(ThreadId thread) = 0;
+  virtual pid_t GetParentProcessId(pid_t process_id) = 0;
   virtual bool IsKilled(ThreadId thread) = 0;
 
   // Asks the kernel to forget `node` unless it is in use. It may decline.

@@ -31,7 +31,7 @@ Attributes GetCurrentAttributes(const Node& node) {
 
 Async<Result<NodeInfo>> FileSystem::Lookup(NodeId parent_id, std::string name, ThreadId thread) {
   const NodePointer parent = nodes_.Get(parent_id);
-  RIDGEWAY_CO_RETURN_IF_ERROR(CheckPath(*parent));
+  if (HasStalePath(*parent)) RIDGEWAY_CO_RETURN_IF_ERROR(co_await RevivePath(parent));
   // The call may start at a descriptor. The two lookups share their round trip.
   const TimePoint requested_at = loop_.Now();
   const bool has_descriptor = parent->listing_count > 0 && parent->parent;
@@ -100,7 +100,7 @@ Async<Result<NodeInfo>> FileSystem::GetMetadata(NodeId id) {
   const Duration age = loop_.Now() - node->refreshed_at;
   if (node->is_unlinked) co_return Describe(*node);
   if (node->entry.is_directory()) {
-    if (age >= options_.directory_ttl) {
+    if (age >= options_.directory_ttl || node->is_stale) {
       RIDGEWAY_CO_RETURN_IF_ERROR(co_await RefreshDirectoryBriefly(node));
     }
     if (node->is_stale && !node->is_unlinked) co_return MakeStaleError();

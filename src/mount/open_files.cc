@@ -1,6 +1,9 @@
 // The calls that open, synchronize and close handles.
 
+#include <spdlog/spdlog.h>
+
 #include "base/check.h"
+#include "base/path.h"
 #include "mount/file_system.h"
 #include "mount/node_lock.h"
 
@@ -8,6 +11,7 @@ namespace ridgeway::mount {
 namespace {
 
 constexpr uint64_t kImpossibleVersion = uint64_t{1} << 53;
+constexpr int kMaxAncestorCount = 64;
 constexpr size_t kMaxUnreportedErrorCount = 65536;
 
 }  // namespace
@@ -83,13 +87,11 @@ Async<Status> FileSystem::Flush(HandleId handle_id, ThreadId thread) {
   {
     NodeLock lock(loop_, node);
     co_await lock;
-    bool is_foreign_overwrite = false;
-    if (node->file->overwrite && !handle.mode.can_write) {
-      const pid_t process_id = co_await RunOnWorker([&] { return host_.GetProcessId(thread); });
-      is_foreign_overwrite = !node->file->overwrite->is_killed_by_process.contains(process_id);
-    }
     status = handle.error;
-    if (status.ok() && !is_foreign_overwrite) status = co_await Publish(node);
+    if (status.ok() && node->file->overwrite && !handle.mode.can_write) {
+      status = co_await CheckOverwriter(node, thread);
+    }
+    if (status.ok()) status = co_await Publish(node);
   }
   if (HasAppendsInOtherVersion(node->entry, node)) co_await PublishAppends(node->entry.id, thread);
   if (const auto unreported = unreported_errors_.extract(node->entry.id);
@@ -98,6 +100,24 @@ Async<Status> FileSystem::Flush(HandleId handle_id, ThreadId thread) {
   }
   if (!status.ok()) co_await WaitForInvalidations(node->id);
   co_return status;
+}
+
+// Succeeds for a process of the node's overwrite, and for a descendant such as `sync FILE`. For any
+// other, a publication could replace the file with a prefix, and a success would be untrue.
+Async<Status> FileSystem::CheckOverwriter(NodePointer node, ThreadId thread) {
+  const auto& writers = node->file->overwrite->is_killed_by_process;
+  const bool is_writer = co_await RunOnWorker([&] {
+    pid_t process_id = host_.GetProcessId(thread);
+    for (int depth = 0; !writers.contains(process_id); ++depth) {
+      process_id = host_.GetParentProcessId(process_id);
+      if (process_id == 0 || depth == kMaxAncestorCount) return false;
+    }
+    return true;
+  });
+  if (is_writer) co_return Status();
+  spdlog::warn("cannot sync {}, because another process is overwriting it",
+               QuoteText(calls_.GetPath(Target(node))));
+  co_return Status(ErrorCode::kUnavailable);
 }
 
 Async<Status> FileSystem::Close(HandleId handle_id, ThreadId thread, uint64_t lock_owner) {

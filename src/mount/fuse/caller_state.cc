@@ -48,13 +48,17 @@ bool HasExitSignal(const std::string& stat) {
          WIFSIGNALED(exit_code);
 }
 
-}  // namespace
-
-pid_t GetProcessId(pid_t thread_id) {
-  const std::string field(FindStatusField(ReadProcessFile(thread_id, "status"), "Tgid"));
+pid_t ReadProcessIdField(pid_t thread_id, std::string_view name) {
+  const std::string field(FindStatusField(ReadProcessFile(thread_id, "status"), name));
   pid_t process_id = 0;
   return absl::SimpleAtoi(field, &process_id) ? process_id : 0;
 }
+
+}  // namespace
+
+pid_t GetProcessId(pid_t thread_id) { return ReadProcessIdField(thread_id, "Tgid"); }
+
+pid_t GetParentProcessId(pid_t thread_id) { return ReadProcessIdField(thread_id, "PPid"); }
 
 bool HasFatalSignal(pid_t thread_id) {
   const std::string status = ReadProcessFile(thread_id, "status");

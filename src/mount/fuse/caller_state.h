@@ -4,8 +4,9 @@
 
 namespace ridgeway::mount {
 
-// Returns 0 if the thread is unknown.
+// These return 0 if the thread is unknown.
 pid_t GetProcessId(pid_t thread_id);
+pid_t GetParentProcessId(pid_t thread_id);
 
 // True if a pending signal will end the thread once its system call returns.
 bool HasFatalSignal(pid_t thread_id);

@@ -88,6 +88,7 @@ class Session final : public Host, private LinuxEventLoop::Watcher {
   }
 
   pid_t GetProcessId(ThreadId thread) override { return mount::GetProcessId(thread); }
+  pid_t GetParentProcessId(pid_t id) override { return mount::GetParentProcessId(id); }
   bool IsKilled(ThreadId thread) override { return mount::IsKilled(thread); }
 
   void EvictNode(const Node& node) override {

@@ -115,7 +115,7 @@ for _ in range({count}):
 
 @pytest.mark.parametrize("preparation", [
     "subprocess.run(['true'])", "os.waitpid(os.fork() or os._exit(0), 0)",
-    "subprocess.run(['sync', file.name])", "os.setgroups(range(10**9, 10**9 + 3000))",
+    "os.setgroups(range(10**9, 10**9 + 3000))",
     # The thread of an io_uring with IORING_SETUP_SQPOLL often closes the process's files.
     "ctypes.CDLL(None).syscall(425, 8, ctypes.create_string_buffer(bytes(8) + b'\\2', 120))"])
 def test_killed_overwrite_is_not_published_by_another_task(mount, other_mount, preparation):
@@ -131,6 +131,19 @@ file.write(b"new")
 os.kill(os.getpid(), 9)"""], timeout=120).returncode == -signal.SIGKILL
         for each in (mount, other_mount):
             assert (each / str(index)).read_bytes() == b"former"
+
+
+def test_fsync_of_an_overwrite_publishes_for_a_child_and_fails_for_others(mount, other_mount):
+    (mount / "file").write_bytes(b"former")
+    with FileProcess() as writer:
+        assert writer.run_call("open", str(mount / "file"), os.O_WRONLY | os.O_TRUNC) is None
+        with open(mount / "file", "rb") as reader, expect_errno(errno.EIO):
+            os.fsync(reader.fileno())
+    assert (other_mount / "file").read_bytes() == b"former"
+    with open(mount / "file", "wb", 0) as file:
+        file.write(b"new")
+        subprocess.run(["sync", mount / "file"], check=True, timeout=60)
+        assert (other_mount / "file").read_bytes() == b"new"
 
 
 def test_killed_job_keeps_its_redirected_output(mount, other_mount):

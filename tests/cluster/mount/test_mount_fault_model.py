@@ -140,7 +140,7 @@ class FileModel:
     def sync(self, descriptor):
         is_foreign_overwrite = descriptor.version.is_overwrite and descriptor.flags == READ
         error = descriptor.error or (
-            None if is_foreign_overwrite else self.publish(descriptor.version))
+            "EIO" if is_foreign_overwrite else self.publish(descriptor.version))
         self.publish_appends(descriptor.host, descriptor.version)
         return error
 

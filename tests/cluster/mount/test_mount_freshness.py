@@ -173,6 +173,19 @@ def test_descriptor_does_not_reach_the_replacement_of_its_directory(
     assert client.lookup(f"{directory}/run/file") == entry
 
 
+def test_descriptor_works_again_once_its_tree_is_back(mount, client, directory):
+    (mount / "job/run").mkdir(parents=True)
+    (mount / "job/run/file").touch()
+    with open_descriptor(mount / "job/run", os.O_RDONLY) as descriptor:
+        client.rename(f"{directory}/job", f"{directory}/moved")
+        for path in (mount / "job", f"/proc/self/fd/{descriptor}"):
+            with expect_errno(errno.ESTALE, errno.ENOENT):
+                os.mkdir(f"{path}/new")
+        client.rename(f"{directory}/moved", f"{directory}/job")
+        os.unlink("file", dir_fd=descriptor)
+        assert os.listdir(descriptor) == []
+
+
 def test_call_by_path_reaches_the_replacement_of_a_directory(create_mount, client, directory):
     mount = create_mount("--directory-ttl", 600)
     (mount / "run").mkdir()

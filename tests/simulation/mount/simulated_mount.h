@@ -52,6 +52,7 @@ class SimulatedMount final : public Host {
     RunOnWorker([] {}, std::move(done));
   }
   pid_t GetProcessId(ThreadId thread) override { return thread; }
+  pid_t GetParentProcessId(pid_t) override { return 0; }
   bool IsKilled(ThreadId) override { return false; }
   void EvictNode(const Node& node) override { evicted.push_back(node.name); }
 
