@@ -15,6 +15,10 @@ constexpr double kMinPinnedCeilingFraction = 0.88;
 constexpr double kMinFreeBytes = 28 << 20;
 constexpr double kMinPinnedFraction = 0.01;
 constexpr double kPinnedReserveFraction = 0.01;
+// The images of cuts may always take kMinImageFraction. Those of scans share the ceiling of the
+// pinned pages, and those of backups and checks have a higher one.
+constexpr double kMinImageFraction = 0.01;
+constexpr double kImageCeilingFraction = 0.97;
 // One replica may exhaust the headroom of the states. This lets the others apply their deletes.
 constexpr double kMinAllowanceFraction = 0.01;
 // A catch-up adds buffers and free heap space too, which only the next measurement shows.
@@ -55,6 +59,16 @@ void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes, uint6
         static_cast<uint64_t>(std::max(max_bytes, kMinPinnedFraction * limit_bytes / share_count));
     member->context->pinned_reserve_bytes =
         static_cast<uint64_t>(kPinnedReserveFraction * limit_bytes / share_count);
+    // The present images are already resident.
+    const auto image_bytes = static_cast<double>(member->replica->DescribeCuts().image_bytes());
+    const auto get_image_limit = [&](double free_bytes) {
+      return static_cast<uint64_t>(std::max(image_bytes + free_bytes / replica_count,
+                                            kMinImageFraction * limit_bytes / replica_count));
+    };
+    member->context->max_scan_image_bytes = get_image_limit(
+        std::min(headroom_bytes, unreserved_bytes - kMinFreeBytes) / kHeadroomDivisor);
+    member->context->max_image_bytes =
+        get_image_limit(kImageCeilingFraction * limit_bytes - resident_bytes);
     member->replica->DropLargeCuts();
   }
 }
@@ -91,6 +105,7 @@ uint64_t SumTransientBytes(const LocalReplicas& replicas) {
                                      kRetainedArenaBytes;
     total_bytes += std::max(tree.GetPinnedBytes(),
                             tree.GetHeapBytes() - std::min(tree.GetHeapBytes(), compacted_bytes));
+    total_bytes += member->replica->DescribeCuts().image_bytes();
   }
   return total_bytes;
 }

@@ -9,7 +9,7 @@ namespace ridgeway {
 // These divide a node's free memory among its replicas. Call them after each measurement, with a
 // `limit_bytes` above 0.
 
-// Sets ReplicaContext::max_pinned_bytes and pinned_reserve_bytes, and drops the cuts above that.
+// Sets the limits of ReplicaContext for pinned pages and images, and drops the cuts above them.
 // Pinned pages get no more than `unreserved_bytes`, which the snapshots that are being loaded
 // leave.
 void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes, uint64_t resident_bytes,
@@ -25,8 +25,8 @@ void LimitRouteGrowth(const LocalReplicas& replicas, uint64_t spare_bytes);
 // At least 1. The controller's replica does not count.
 int64_t CountMemoryShares(const LocalReplicas& replicas);
 
-// The pages that only copies of the trees refer to, and the free space that these leave behind
-// until HeapCompactor has returned it.
+// The images of cuts, the pages that only copies of the trees refer to, and the free space that
+// these leave behind until HeapCompactor has returned it.
 uint64_t SumTransientBytes(const LocalReplicas& replicas);
 
 }  // namespace ridgeway

@@ -1,6 +1,7 @@
 #include "scan/subtree_scan.h"
 
 #include <algorithm>
+#include <csignal>
 
 #include "admin/cut/keep_alive.h"
 #include "base/check.h"
@@ -11,6 +12,24 @@
 
 namespace ridgeway {
 namespace {
+
+// Blocks SIGPIPE on this thread. A command whose reader has exited then releases its cut first, and
+// gets the signal from the destructor.
+class BrokenPipeDeferral {
+ public:
+  BrokenPipeDeferral() {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGPIPE);
+    pthread_sigmask(SIG_BLOCK, &signals, &previous_signals_);
+  }
+  BrokenPipeDeferral(const BrokenPipeDeferral&) = delete;
+  BrokenPipeDeferral& operator=(const BrokenPipeDeferral&) = delete;
+  ~BrokenPipeDeferral() { pthread_sigmask(SIG_SETMASK, &previous_signals_, nullptr); }
+
+ private:
+  sigset_t previous_signals_;
+};
 
 bool IsMissing(const Status& status) {
   return status.code() == ErrorCode::kNotFound || status.code() == ErrorCode::kNotDirectory;
@@ -81,6 +100,7 @@ Result<std::unique_ptr<ClusterCut>> BeginCutWithRoot(Session& session, const std
 // Returns false if the cut has no entry at `path`.
 Result<bool> ScanCut(Session& session, const std::string& path, const pb::ScanFilter& filter,
                      const SubtreeVisitor& visitor, bool visits_root) {
+  const BrokenPipeDeferral broken_pipe_deferral;
   RIDGEWAY_ASSIGN_OR_RETURN(
       cut, visits_root ? BeginCutWithRoot(session, path, visitor)
                        : ClusterCut::BeginSubtree(session, path, filter.has_server()));

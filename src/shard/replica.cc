@@ -63,6 +63,10 @@ struct Leader {
   Maintenance maintenance;
 };
 
+CutLimits GetCutLimits(const ReplicaContext& node) {
+  return {node.max_pinned_bytes, node.max_scan_image_bytes, node.max_image_bytes};
+}
+
 }  // namespace
 
 struct Replica::Components {
@@ -79,7 +83,8 @@ struct Replica::Components {
             [this] { return trash_index.GetPurgeableBytes(); },
             [this](uint32_t version) {
               if (leader) leader->commands.RaiseFeatureVersion(version);
-            }},
+            },
+            [this] { cuts.DropAllScans(); }},
         admission(node.loop),
         responder(context, admission),
         read_barrier(group),
@@ -195,7 +200,7 @@ struct Replica::Components {
     if (const pb::SubtreeIntent& subtree = command.prepare().subtree();
         subtree.action() == pb::SubtreeIntent::PIN && !subtree.keeps_no_image()) {
       const bool is_pinned = state.last_intent_id != last_intent_id;
-      if (is_pinned) cuts.Pin(state.last_intent_id, state);
+      if (is_pinned) cuts.Pin(state.last_intent_id, state, GetCutLimits(context.node));
       cuts.RecordPinResult(index, is_pinned ? state.last_intent_id : 0);
     }
     if (leader && command.prepare().subtree().verifies_garbage() &&
@@ -321,8 +326,10 @@ void Replica::ConfirmRead(absl::AnyInvocable<void(bool is_confirmed)> done) {
 }
 
 void Replica::DropLargeCuts() {
-  components_->cuts.DropLargeCuts(components_->context.node.max_pinned_bytes);
+  components_->cuts.DropLargeCuts(GetCutLimits(components_->context.node));
 }
+
+pb::OpenCuts Replica::DescribeCuts() const { return components_->cuts.DescribeCuts(); }
 
 pb::ShardSummary Replica::GetSummary() const {
   const ShardState& state = components_->state;
@@ -351,6 +358,8 @@ pb::ShardSummary Replica::GetSummary() const {
   summary.set_intent_count(state.intents.intents().size());
   summary.set_transaction_count(state.transactions.size());
   summary.set_can_import(state.CanImport() && !summary.is_offline());
+  if (pb::OpenCuts cuts = DescribeCuts(); cuts.cut_count() > 0)
+    *summary.mutable_cuts() = std::move(cuts);
   if (components_->leader) {
     summary.set_unrelieved_overload(components_->leader->splitter.DescribeUnrelievedOverload());
   }
@@ -412,6 +421,7 @@ void Replica::Apply(LogIndex index, std::string_view command) {
   }
   components.context.node.state_allowance_bytes -=
       static_cast<int64_t>(components.state.GetBytes()) - state_bytes;
+  components.cuts.DropAllScansAbove(components.context.node.max_pinned_bytes);
   if (components.leader) {
     components.leader->writes.OnEntryApplied();
     components.leader->coordinator.AdvanceMigrations();

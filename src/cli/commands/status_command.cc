@@ -3,6 +3,7 @@
 #include <ctime>
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <set>
 
 #include "admin/output.h"
@@ -37,6 +38,8 @@ std::string GetStateName(pb::NodeState state) {
 double GetMaxWritePauseMs(const pb::ShardCounters& counters) {
   return static_cast<double>(counters.max_write_pause_us()) / 1e3;
 }
+
+uint64_t GetCutBytes(const pb::OpenCuts& cuts) { return cuts.image_bytes() + cuts.pinned_bytes(); }
 
 // Adds the fields of `measurements` to `object`, with null values unless `is_known`.
 void AddMeasurements(bool is_known, const Json& measurements, Json& object) {
@@ -91,6 +94,9 @@ Json ConvertShard(const pb::GroupStatus& shard) {
                    {"trash_entry_count", summary.trash_entry_count()},
                    {"trash_bytes", summary.trash_bytes()},
                    {"trash_partition_count", summary.trash_partition_count()},
+                   {"cut_count", summary.cuts().cut_count()},
+                   {"scan_count", summary.cuts().scan_count()},
+                   {"cut_bytes", GetCutBytes(summary.cuts())},
                    {"intent_count", summary.intent_count()},
                    {"transaction_count", summary.transaction_count()},
                    {"feature_version", GetShardFeatureVersion(summary)}},
@@ -181,6 +187,28 @@ std::string FormatShardTable(const pb::StatusReply& status) {
   return FormatTable(rows);
 }
 
+// Has a line for each of the shards whose cuts take the most memory.
+std::string DescribeOpenCuts(const pb::StatusReply& status) {
+  constexpr size_t kMaxListedShardCount = 10;
+  std::vector<pb::OpenCuts> shards;
+  for (const pb::GroupStatus& shard : status.shards()) {
+    if (shard.summary().has_cuts()) shards.push_back(shard.summary().cuts());
+  }
+  std::ranges::stable_sort(shards, std::greater(), GetCutBytes);
+  std::string text = shards.empty() ? "" : "\n";
+  for (const pb::OpenCuts& cuts : shards | std::views::take(kMaxListedShardCount)) {
+    text += fmt::format("open cuts on shard {}: {} with {}", cuts.shard(), cuts.cut_count(),
+                        FormatByteCount(GetCutBytes(cuts)));
+    if (cuts.scan_count() > 0) text += fmt::format("; scans: {}", cuts.scan_count());
+    if (!cuts.main_scan_owner().empty())
+      text += fmt::format(", most of them by {}", QuoteIfNeeded(cuts.main_scan_owner()));
+    text += '\n';
+  }
+  if (shards.size() <= kMaxListedShardCount) return text;
+  return text +
+         fmt::format("{} more shards have open cuts\n", shards.size() - kMaxListedShardCount);
+}
+
 std::string DescribeFaultTolerance(const pb::StatusReply& status) {
   if (!status.has_fault_tolerance()) return {};
   return fmt::format(
@@ -200,7 +228,7 @@ std::string FormatStatusText(const pb::StatusReply& status) {
       status.partial_counters() ? "partial totals: at least " : "", counters.splits(),
       counters.migrations(), counters.merges(), GetMaxWritePauseMs(counters),
       DescribeFaultTolerance(status) + DescribeFeatureVersion(status), FormatNodeTable(status),
-      FormatShardTable(status), FormatClientTable(status.versions()));
+      FormatShardTable(status) + DescribeOpenCuts(status), FormatClientTable(status.versions()));
   const auto node = std::ranges::find(status.nodes(), pb::NODE_STATE_UP, &pb::NodeStatus::state);
   if (node != status.nodes().end()) {
     text += fmt::format("\ndashboard, on the host of node {}: {}\n", node->id(),

@@ -179,6 +179,10 @@ void AddShardMetrics(const NodeMetrics::Group& shard, MetricList& list) {
   const pb::ShardSummary& summary = shard.summary;
   list.Add("entries", summary.entry_count(), "Entries in this replica.");
   list.Add("retry_bytes", summary.retry_bytes(), "Results that clients may still ask for.");
+  list.Add("open_cuts", summary.cuts().cut_count(), "Cuts of scans, backups and checks.");
+  list.Add("open_scans", summary.cuts().scan_count(), "Those of them that belong to scans.");
+  list.Add("cut_bytes", summary.cuts().image_bytes() + summary.cuts().pinned_bytes(),
+           "Memory of the open cuts, with the old versions of changed entries.");
   list.Add("garbage_locations", summary.garbage_location_count(),
            "Locations in the garbage queue.");
   list.Add("quotas", summary.quota_count(), "Quotas that the shard stores.");

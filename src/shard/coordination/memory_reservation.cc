@@ -76,8 +76,12 @@ bool TryReserveWriteMemory(const ShardContext& context, const Request& request,
   }
   const uint64_t page_bytes = std::max<uint64_t>(kTypicalPageBytes, entry_bytes);
   const EntryTree& tree = context.state.name_space.tree();
-  if (tree.HasCopy() &&
-      tree.GetPinnedBytes() + unapplied_count * page_bytes > context.node.max_pinned_bytes) {
+  const auto exceeds_pinned_limit = [&] {
+    return tree.HasCopy() &&
+           tree.GetPinnedBytes() + unapplied_count * page_bytes > context.node.max_pinned_bytes;
+  };
+  if (exceeds_pinned_limit()) context.drop_all_scans();
+  if (exceeds_pinned_limit()) {
     RIDGEWAY_COVER("memory.write_waits_for_pinned_pages");
     return false;
   }

@@ -29,9 +29,10 @@ using Relation = ScanSelector::Relation;
 
 class CutScanner::PageBuilder {
  public:
-  PageBuilder(const CutScanner& scanner, const EntryTree& tree, pb::CutReply& reply)
+  PageBuilder(const CutScanner& scanner, const TreeImage& image, pb::CutReply& reply)
       : scanner_(scanner),
-        tree_(tree),
+        tree_(image.tree),
+        hash_seed_(image.hash_seed),
         selector_(scanner.request_.subtree_path(), scanner.request_.filter()),
         page_(*reply.mutable_page()),
         continuations_(*reply.mutable_continuations()),
@@ -46,7 +47,7 @@ class CutScanner::PageBuilder {
     const ScanSelector::Scope scope = selector_.GetScope(path_);
     EntryKey after{key, cursor.hash, cursor.name};
     if (!scope.child_name.empty()) {
-      const NameHash hash = HashName(scanner_.hash_seed_, scope.child_name);
+      const NameHash hash = HashName(hash_seed_, scope.child_name);
       if (hash < cursor.hash || hash > last_hash) return true;
       if (hash > cursor.hash) after = {key, hash};
       last_hash = hash;
@@ -118,8 +119,7 @@ class CutScanner::PageBuilder {
       SelectDirectory();
       visited_count_ += path_.size() / kPathBytesPerEntryCost;  // The reader joins the two.
       has_attributes_ |= !attributes.attribute_block.empty();
-      AppendPageEntry(name, attributes, page_,
-                      ComputeVersionBase(scanner_.hash_seed_, attributes.id));
+      AppendPageEntry(name, attributes, page_, ComputeVersionBase(hash_seed_, attributes.id));
     } else {
       AddToTotals(scope, attributes);
     }
@@ -145,6 +145,7 @@ class CutScanner::PageBuilder {
 
   const CutScanner& scanner_;
   const EntryTree& tree_;
+  const uint64_t hash_seed_;
   const ScanSelector selector_;
   std::string& page_;
   std::string& continuations_;
@@ -156,7 +157,7 @@ class CutScanner::PageBuilder {
   WalkTotals totals_;
 };
 
-Result<CutScanner> CutScanner::Create(const Namespace& name_space, pb::CutRequest request) {
+Result<CutScanner> CutScanner::Create(pb::CutRequest request) {
   ByteReader reader(request.walk());
   Request walk;
   if (request.subtree_path().empty()) request.set_subtree_path("/");
@@ -172,31 +173,28 @@ Result<CutScanner> CutScanner::Create(const Namespace& name_space, pb::CutReques
                              QuoteExcerpt(request.subtree_path()));
   }
   CutScanner scanner;
-  scanner.hash_seed_ = name_space.hash_seed();
   scanner.accepts_attributes_ = walk.accepts_attributes;
   scanner.path_ = walk.path;
   scanner.requested_range_ = {walk.cursor.hash, walk.cursor.last_hash};
   scanner.cursor_name_ = walk.cursor.name;
-  const Resolution resolution = name_space.Resolve({walk.path, walk.cursor.hash});
-  if (!resolution.found()) {
-    return Status(ErrorCode::kNotFound, fmt::format("the cut of shard {} has no directory {}",
-                                                    name_space.shard(), QuoteExcerpt(walk.path)));
-  }
-  scanner.directory_id_ = resolution.directory_id;
-  scanner.owned_range_ = GetOwnedRange(resolution);
   scanner.request_ = std::move(request);
   return scanner;
 }
 
-Result<pb::CutReply> CutScanner::ScanPage(const EntryTree& tree) const {
+Result<pb::CutReply> CutScanner::ScanPage(const TreeImage& image) const {
+  const auto directory = image.FindDirectory({path_, requested_range_.first});
+  if (!directory) {
+    return Status(ErrorCode::kNotFound, fmt::format("the cut of shard {} has no directory {}",
+                                                    image.shard, QuoteExcerpt(path_)));
+  }
   pb::CutReply reply;
-  PageBuilder builder(*this, tree, reply);
-  const ScanCursor cursor{directory_id_, requested_range_.first, cursor_name_,
+  PageBuilder builder(*this, image, reply);
+  const ScanCursor cursor{directory->id, requested_range_.first, cursor_name_,
                           requested_range_.last};
-  const NameHash last_hash = std::min(cursor.last_hash, owned_range_.range.last);
-  if (builder.ScanDirectory(owned_range_.directory, cursor, last_hash) &&
+  const NameHash last_hash = std::min(cursor.last_hash, directory->children.range.last);
+  if (builder.ScanDirectory(directory->children.directory, cursor, last_hash) &&
       last_hash < cursor.last_hash) {
-    AppendPageContinuation("", {directory_id_, last_hash + 1, "", cursor.last_hash},
+    AppendPageContinuation("", {directory->id, last_hash + 1, "", cursor.last_hash},
                            *reply.mutable_continuations());
   }
   builder.FlushTotals();

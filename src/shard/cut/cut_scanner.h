@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "namespace/namespace.h"
 #include "protocol/audit.pb.h"
+#include "shard/state/tree_image.h"
 
 namespace ridgeway {
 
@@ -11,13 +11,12 @@ namespace ridgeway {
 // can continue the scan.
 class CutScanner {
  public:
-  // Resolves the request's path in the cut `name_space`. Fails with not_found if the shard lacks
-  // it, and with invalid_argument if it is neither in nor above the request's subtree.
-  static Result<CutScanner> Create(const Namespace& name_space, pb::CutRequest request);
+  // Fails with invalid_argument if the request's path is neither in nor above its subtree.
+  static Result<CutScanner> Create(pb::CutRequest request);
 
-  // Returns one page, after a few milliseconds. `tree` is any copy of the cut's tree, so this may
-  // run on any thread.
-  Result<pb::CutReply> ScanPage(const EntryTree& tree) const;
+  // Returns one page, after a few milliseconds, on any thread. Fails with not_found if `image`
+  // lacks the request's path.
+  Result<pb::CutReply> ScanPage(const TreeImage& image) const;
 
  private:
   class PageBuilder;
@@ -25,11 +24,8 @@ class CutScanner {
   CutScanner() = default;
 
   pb::CutRequest request_;
-  uint64_t hash_seed_ = 0;
   bool accepts_attributes_ = false;
   std::string path_;
-  EntryId directory_id_ = 0;
-  EntryRange owned_range_;
   HashRange requested_range_;
   std::string cursor_name_;
 };

@@ -1,20 +1,15 @@
+// The members of CutStore that admit and drop cuts. Those that read them are in cut_requests.cc.
+
 #include "shard/cut/cut_store.h"
 
-#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
-#include "base/path.h"
-#include "protocol/message_parts.h"
-#include "protocol/scan_selector.h"
+#include "base/coverage.h"
 #include "shard/cut/audit.h"
-#include "shard/cut/cut_scanner.h"
 #include "shard/cut/scan_cuts.h"
-#include "shard/cut/shared_file_scan.h"
-#include "shard/recovery/inventory.h"
 
 namespace ridgeway {
 namespace {
@@ -23,32 +18,27 @@ namespace {
 constexpr size_t kMaxCutCount = 4;
 constexpr size_t kMaxPinResultCount = 64;
 constexpr Duration kUnusedTimeout = 10s;
-constexpr Duration kIdleTimeout = 60s;
 // A running backup or check sends a keep-alive request every second.
 constexpr Duration kAbandonedCutAge = 3s;
+constexpr Duration kRunningScanAge = 10s;
+// Another thread frees the pages of a dropped cut.
+constexpr Duration kPageReleaseDelay = 100ms;
 
-pb::CutReply MakeAuditReply(std::string_view audit, uint64_t offset) {
-  pb::CutReply reply;
-  *reply.mutable_audit_part() = GetMessagePart(audit, offset);
-  return reply;
-}
+// Above this size the oldest scan is dropped, which often spares the newer ones.
+uint64_t GetMaxScanPinnedBytes(const CutLimits& limits) { return limits.max_pinned_bytes / 8 * 7; }
 
 }  // namespace
 
 CutStore::Cut::Cut(EventLoop& loop, const ShardState& state)
-    : image(std::make_shared<ShardImage>(state)),
-      name_space(image->shard, image->hash_seed, image->metadata.space(), image->tree),
-      expiry_timer(loop),
-      live_tree(state.name_space.tree()) {}
+    : expiry_timer(loop), live_tree(state.name_space.tree()) {}
 
-void CutStore::Pin(uint64_t cut_id, const ShardState& state) {
+void CutStore::Pin(uint64_t cut_id, const ShardState& state, const CutLimits& limits) {
   const auto intent = state.intents.intents().find(cut_id);
-  std::optional<std::string> scan_owner;
-  if (intent != state.intents.intents().end() && intent->second.subtree().has_scan_owner())
-    scan_owner = intent->second.subtree().scan_owner();
-  if (!TryMakeRoom(scan_owner)) return;
-  cuts_.try_emplace(cut_id, loop_, state).first->second.scan_owner = std::move(scan_owner);
-  SetExpiry(cut_id, kUnusedTimeout);
+  if (intent == state.intents.intents().end() || !intent->second.subtree().has_scan_owner()) {
+    if (TryMakeRoom(std::nullopt)) PinWholeState(cut_id, state, limits);
+  } else if (TryMakeRoom(intent->second.subtree().scan_owner())) {
+    PinScan(cut_id, state, intent->second.subtree(), limits);
+  }
 }
 
 // Aborted attempts and killed commands leave cuts behind. The cut of a running command stays.
@@ -64,9 +54,52 @@ bool CutStore::TryMakeRoom(const std::optional<std::string>& scan_owner) {
         oldest = item;
     }
     if (scan_owner ? HasScanSlot(owner_count, count) : count < kMaxCutCount) return true;
-    if (oldest->second.last_request_time > loop_.Now() - kAbandonedCutAge) return false;
+    if (!IsAbandoned(oldest->second)) return false;
     cuts_.erase(oldest);
   }
+}
+
+void CutStore::PinScan(uint64_t cut_id, const ShardState& state, const pb::SubtreeIntent& intent,
+                       const CutLimits& limits) {
+  auto image = std::make_shared<const TreeImage>(
+      state.name_space, ListSubtreePartitions(state.name_space, intent.prefix()));
+  const uint64_t image_bytes = image->GetRootBytes();
+  const auto fits = [&] {
+    return SumImageBytes() + image_bytes <= limits.max_scan_image_bytes &&
+           state.name_space.tree().GetPinnedBytes() <= GetMaxScanPinnedBytes(limits);
+  };
+  if (!fits()) DropAbandonedScans();
+  if (!fits()) {
+    RIDGEWAY_COVER("scan.refused_for_memory");
+    return RecordMemoryShortage(cut_id);
+  }
+  Cut& cut = AddCut(cut_id, state, std::move(image), image_bytes);
+  cut.scan_owner = intent.scan_owner();
+  cut.scan_token = intent.scan_token();
+}
+
+void CutStore::PinWholeState(uint64_t cut_id, const ShardState& state, const CutLimits& limits) {
+  const auto image = std::make_shared<ShardImage>(state);
+  const uint64_t image_bytes = image->GetMemoryBytes();
+  const auto fits = [&] { return SumImageBytes() + image_bytes <= limits.max_image_bytes; };
+  if (!fits()) DropAllScans();
+  if (!fits() && !cuts_.empty() && !state.recovery.is_offline())
+    return RecordMemoryShortage(cut_id);
+  AddCut(cut_id, state, image, image_bytes).shard_image = image;
+  // An audit runs later on the same executor, so it never reads `retries`.
+  loop_.RunInBackground(
+      BackgroundExecutor::kScan,
+      [image] { image->metadata_digest = ComputeMetadataDigest(*image); },
+      [image] { image->retries = {}; });
+}
+
+CutStore::Cut& CutStore::AddCut(uint64_t cut_id, const ShardState& state,
+                                std::shared_ptr<const TreeImage> image, uint64_t image_bytes) {
+  Cut& cut = cuts_.try_emplace(cut_id, loop_, state).first->second;
+  cut.tree_image = std::move(image);
+  cut.image_bytes = image_bytes;
+  SetExpiry(cut_id, kUnusedTimeout);
+  return cut;
 }
 
 void CutStore::RecordPinResult(uint64_t log_index, uint64_t cut_id) {
@@ -74,150 +107,98 @@ void CutStore::RecordPinResult(uint64_t log_index, uint64_t cut_id) {
   if (pin_results_.size() > kMaxPinResultCount) pin_results_.erase(pin_results_.begin());
 }
 
-// A cut's id comes from the replicated state, so a replica that has diverged may give it another.
-Result<pb::CutReply> CutStore::ComparePinResult(const pb::CutRequest& request) const {
-  const auto result = pin_results_.find(request.compare_log_index());
-  if (result == pin_results_.end() || result->second == request.cut_id()) return pb::CutReply();
-  return Status(ErrorCode::kCorruption,
-                fmt::format("log entry {} pinned cut {} instead of cut {}", result->first,
-                            result->second, request.cut_id()));
+uint64_t CutStore::SumImageBytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [cut_id, cut] : cuts_) {
+    total_bytes += cut.image_bytes + cut.report->message.GetMemoryBytes();
+  }
+  return total_bytes;
 }
 
-void CutStore::DropLargeCuts(uint64_t max_bytes) {
-  if (!cuts_.empty() && cuts_.begin()->second.live_tree.GetPinnedBytes() > max_bytes)
-    DropOldestCut();
+uint64_t CutStore::GetPinnedBytes() const {
+  return cuts_.empty() ? 0 : cuts_.begin()->second.live_tree.GetPinnedBytes();
+}
+
+bool CutStore::IsAbandoned(const Cut& cut) const {
+  return cut.last_request_time <= loop_.Now() - kAbandonedCutAge;
+}
+
+CutStore::CutMap::iterator CutStore::FindOldestScan() {
+  return std::ranges::find_if(cuts_, [](const auto& item) { return item.second.is_scan(); });
+}
+
+void CutStore::DropLargeCuts(const CutLimits& limits) {
+  const auto has_large_images = [&] {
+    return FindOldestScan() != cuts_.end() && SumImageBytes() > limits.max_scan_image_bytes;
+  };
+  DropAllScansAbove(limits.max_pinned_bytes);
+  if (has_large_images() || GetPinnedBytes() > GetMaxScanPinnedBytes(limits)) DropAbandonedScans();
+  while (has_large_images()) DropCut(FindOldestScan());
+  if (last_drop_time_ > loop_.Now() - kPageReleaseDelay) return;
+  if (const auto scan = FindOldestScan(); scan != cuts_.end()) {
+    if (GetPinnedBytes() > GetMaxScanPinnedBytes(limits)) DropCut(scan);
+  } else if (GetPinnedBytes() > limits.max_pinned_bytes) {
+    DropCut(cuts_.begin());
+  }
+}
+
+void CutStore::DropAbandonedScans() {
+  for (auto next = cuts_.begin(); next != cuts_.end();) {
+    if (const auto cut = next++; cut->second.is_scan() && IsAbandoned(cut->second)) DropCut(cut);
+  }
+}
+
+void CutStore::DropAllScans() {
+  for (auto scan = FindOldestScan(); scan != cuts_.end(); scan = FindOldestScan()) DropCut(scan);
+}
+
+void CutStore::DropAllScansAbove(uint64_t max_pinned_bytes) {
+  if (GetPinnedBytes() > max_pinned_bytes) DropAllScans();
 }
 
 void CutStore::DropAllCuts() {
-  while (!cuts_.empty()) DropOldestCut();
+  while (!cuts_.empty()) DropCut(cuts_.begin());
 }
 
-void CutStore::DropOldestCut() {
-  const auto scan = std::ranges::find_if(
-      cuts_, [](const auto& item) { return item.second.scan_owner.has_value(); });
-  const auto oldest = scan != cuts_.end() ? scan : cuts_.begin();
-  const auto& [cut_id, cut] = *oldest;
+void CutStore::DropCut(CutMap::iterator cut) {
+  const std::shared_ptr<const TreeImage> image = cut->second.tree_image;
   spdlog::warn("event=cut_dropped shard={} cut={} reason=[the node is short of memory]",
-               cut.image->shard, cut_id);
+               image->shard, cut->first);
+  const Status error = MakeCutMemoryError(image->shard, cut->first);
+  RecordMemoryShortage(cut->first);
+  last_drop_time_ = loop_.Now();
+  cuts_.erase(cut);
+  scans_.CancelJobs(*image, error);
+}
+
+void CutStore::RecordMemoryShortage(uint64_t cut_id) {
   memory_dropped_ids_.insert(cut_id);
-  if (memory_dropped_ids_.size() > kMaxCutCount + kMaxScanCutCount)
+  if (memory_dropped_ids_.size() > 4 * (kMaxCutCount + kMaxScanCutCount))
     memory_dropped_ids_.erase(memory_dropped_ids_.begin());
-  cuts_.erase(oldest);
 }
 
 void CutStore::SetExpiry(uint64_t cut_id, Duration delay) {
   cuts_.at(cut_id).expiry_timer.Start(delay, [this, cut_id] { cuts_.erase(cut_id); });
 }
 
-void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& state,
-                             CutCallback respond) {
-  if (request.has_compare_log_index()) return respond(ComparePinResult(request));
-  if (const auto cut = cuts_.find(request.cut_id());
-      request.has_scan_owner() &&
-      (cut == cuts_.end() ? request.cut_id() == 0
-                          : cut->second.scan_owner != request.scan_owner())) {
-    return respond(Status(ErrorCode::kPermissionDenied,
-                          fmt::format("cut {} belongs to another credential", request.cut_id())));
+pb::OpenCuts CutStore::DescribeCuts() const {
+  pb::OpenCuts description;
+  description.set_cut_count(cuts_.size());
+  description.set_image_bytes(SumImageBytes());
+  description.set_pinned_bytes(GetPinnedBytes());
+  std::map<std::string_view, size_t> scan_counts;
+  size_t max_scan_count = 0;
+  for (const auto& [cut_id, cut] : cuts_) {
+    description.set_shard(cut.tree_image->shard);
+    if (!cut.scan_owner) continue;
+    description.set_scan_count(description.scan_count() + 1);
+    if (cut.last_request_time > loop_.Now() - kRunningScanAge)
+      description.add_running_scan_ids(cut_id);
+    if (++scan_counts[*cut.scan_owner] <= max_scan_count) continue;
+    ++max_scan_count;
+    description.set_main_scan_owner(*cut.scan_owner);
   }
-  if (request.has_release()) {
-    cuts_.erase(request.cut_id());
-    return respond(pb::CutReply());
-  }
-  const bool is_first_request =
-      request.has_describe() || (request.has_inventory() && request.inventory().offset() == 0 &&
-                                 request.inventory().scanned_ranges().empty());
-  if (request.cut_id() == 0 && is_first_request && state.recovery.is_offline()) {
-    cuts_.erase(0);
-    Pin(0, state);
-  }
-  const auto found = cuts_.find(request.cut_id());
-  if (found == cuts_.end() && memory_dropped_ids_.contains(request.cut_id())) {
-    return respond(
-        Status(ErrorCode::kNotFound,
-               fmt::format("this replica of shard {} dropped cut {}: its node has no memory for "
-                           "the old versions of the entries that were written since; retry with "
-                           "fewer writes, or add memory or nodes",
-                           request.shard(), request.cut_id())));
-  }
-  if (found == cuts_.end()) {
-    const bool is_pending = request.cut_id() > state.last_intent_id;
-    return respond(
-        Status(is_pending ? ErrorCode::kUnavailable : ErrorCode::kNotFound,
-               fmt::format("this replica of shard {} {} cut {}{}", request.shard(),
-                           is_pending ? "has not applied" : "does not hold", request.cut_id(),
-                           is_pending ? ""
-                                      : "; it drops a cut when it restarts, is short of memory or "
-                                        "holds too many others")));
-  }
-  Cut& cut = found->second;
-  cut.last_request_time = loop_.Now();
-  SetExpiry(request.cut_id(), kIdleTimeout);
-  if (request.has_keep_alive()) return respond(pb::CutReply());
-  if (request.has_walk()) {
-    Result<CutScanner> scanner = CutScanner::Create(cut.name_space, request);
-    if (!scanner.ok()) return respond(scanner.status());
-    return scans_.Submit(std::bind_front(&CutScanner::ScanPage, *std::move(scanner)), cut.image,
-                         std::move(respond));
-  }
-  if (request.has_shared_files()) {
-    return scans_.Submit(std::bind_front(ScanSharedFiles, request.shared_files()), cut.image,
-                         std::move(respond));
-  }
-  if (request.has_audit_offset() || request.has_inventory()) {
-    return ReadReport(cut, request, std::move(respond));
-  }
-  if (!request.has_quotas_after()) return respond(DescribeCut(cut, request));
-  pb::CutReply reply;
-  for (const Partition* partition : cut.name_space.partitions().ListQuotas(request.quotas_after()))
-    *reply.add_quotas() = partition->DescribeQuota();
-  respond(std::move(reply));
-}
-
-pb::CutReply CutStore::DescribeCut(const Cut& cut, const pb::CutRequest& request) const {
-  pb::CutReply reply;
-  for (const auto& [log_index, cut_id] : pin_results_) {
-    if (cut_id == request.cut_id()) reply.set_log_index(log_index);
-  }
-  if (!cut.scan_owner) {
-    reply.set_has_quotas(!cut.name_space.partitions().ListQuotas("").empty());
-    reply.set_hash_seed(cut.name_space.hash_seed());
-    reply.mutable_ids()->set_id_base(cut.name_space.id_base());
-    reply.mutable_ids()->set_max_id(cut.name_space.GetMaxId());
-  }
-  const std::string subtree_path =
-      IsCanonicalPath(request.subtree_path()) ? request.subtree_path() : "/";
-  const ScanSelector selector(subtree_path, pb::ScanFilter::default_instance());
-  for (const pb::Partition& partition : cut.image->metadata.space().partitions()) {
-    const std::string& prefix = partition.route().prefix();
-    if (selector.GetScope(prefix).relation == ScanSelector::Relation::kUnrelated) continue;
-    pb::Route& route = *reply.add_partitions();
-    route.set_directory_id(partition.route().directory_id());
-    SetFragment(ToFragment(partition.route()), route);
-    if ((request.lists_prefixes() && !cut.scan_owner) || prefix == request.subtree_path())
-      route.set_prefix(prefix);
-  }
-  return reply;
-}
-
-void CutStore::ReadReport(const Cut& cut, pb::CutRequest request, CutCallback respond) {
-  const bool is_inventory = request.has_inventory();
-  const uint64_t offset = is_inventory ? request.inventory().offset() : request.audit_offset();
-  is_inventory ? request.mutable_inventory()->set_offset(0) : request.set_audit_offset(0);
-  if (cut.report->request == request.SerializeAsString()) {
-    return respond(MakeAuditReply(cut.report->message, offset));
-  }
-  auto result = std::make_shared<Report>(Report{request.SerializeAsString()});
-  loop_.RunInBackground(
-      BackgroundExecutor::kScan,
-      [result, request = std::move(request), image = cut.image] {
-        result->message = request.has_inventory()
-                              ? CreateInventory(*image, request.inventory()).SerializeAsString()
-                              : AuditShard(*image).SerializeAsString();
-      },
-      [result, report = cut.report, offset, respond = std::move(respond)]() mutable {
-        *report = std::move(*result);
-        respond(MakeAuditReply(report->message, offset));
-      });
+  return description;
 }
 
 }  // namespace ridgeway

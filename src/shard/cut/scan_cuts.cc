@@ -1,5 +1,7 @@
 #include "shard/cut/scan_cuts.h"
 
+#include <fmt/format.h>
+
 namespace ridgeway {
 namespace {
 
@@ -10,6 +12,14 @@ void AddHint(EntryId directory_id, ShardId shard, RouteList& hints) {
 }
 
 }  // namespace
+
+Status MakeCutMemoryError(ShardId shard, uint64_t cut_id) {
+  return Status(ErrorCode::kNotFound,
+                fmt::format("this replica of shard {} dropped cut {}: its node has no memory for "
+                            "the cut and the old versions of the entries that were written since; "
+                            "retry with fewer writes or scans, or add memory or nodes",
+                            shard, cut_id));
+}
 
 // The hints name no directory, since `cluster` may be out of date. DescribeScanRoot does.
 RouteList ListScanRootHints(const Namespace& name_space, const ClusterView& cluster,

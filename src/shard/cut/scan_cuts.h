@@ -11,6 +11,7 @@
 namespace ridgeway {
 
 inline constexpr uint32_t kScanCutFeatureVersion = 6;
+inline constexpr uint32_t kScanTokenFeatureVersion = 7;
 
 // Each holds the writes to its subtree for a few commits, so a coordinator spaces them.
 inline constexpr Duration kScanCutInterval = 50ms;
@@ -27,6 +28,9 @@ constexpr bool HasScanSlot(size_t owner_count, size_t total_count) {
 inline bool IsSubtreePin(const pb::SubtreeIntent& intent) {
   return intent.action() == pb::SubtreeIntent::PIN && !IsRootPath(intent.prefix());
 }
+
+// The not_found error for a cut that a replica has refused or dropped.
+Status MakeCutMemoryError(ShardId shard, uint64_t cut_id);
 
 // Returns the shards at which the discovery for a scan of the directory `path` starts: the local
 // one, and those that `cluster` names for other fragments.

@@ -25,7 +25,7 @@ Duration ComputePause(Duration page_duration, double loop_utilization) {
 
 }  // namespace
 
-void ScanQueue::Submit(PageScanner scan_page, std::shared_ptr<const ShardImage> image,
+void ScanQueue::Submit(PageScanner scan_page, std::shared_ptr<const TreeImage> image,
                        CutCallback respond) {
   if (jobs_.size() == kMaxJobCount) {
     return respond(Status(ErrorCode::kUnavailable, "this replica has too many pages to scan"));
@@ -35,11 +35,21 @@ void ScanQueue::Submit(PageScanner scan_page, std::shared_ptr<const ShardImage> 
   if (jobs_.size() == 1 && !pause_timer_.IsRunning()) StartNextJob();
 }
 
+void ScanQueue::CancelJobs(const TreeImage& image, const Status& error) {
+  if (jobs_.empty()) return;
+  const auto canceled =
+      std::stable_partition(jobs_.begin() + (pause_timer_.IsRunning() ? 0 : 1), jobs_.end(),
+                            [&](const auto& job) { return job->image.get() != &image; });
+  const std::vector<std::shared_ptr<Job>> canceled_jobs(canceled, jobs_.end());
+  jobs_.erase(canceled, jobs_.end());
+  for (const std::shared_ptr<Job>& job : canceled_jobs) job->respond(error);
+}
+
 void ScanQueue::StartNextJob() {
   if (jobs_.empty()) return;
   loop_.RunInBackground(
       BackgroundExecutor::kScan,
-      [job = jobs_.front()] { job->reply = job->scan_page(job->image->tree); },
+      [job = jobs_.front()] { job->reply = job->scan_page(*job->image); },
       guard_.Wrap([this, start_time = loop_.Now()] { FinishJob(start_time); }));
 }
 

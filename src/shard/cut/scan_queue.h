@@ -7,7 +7,7 @@
 
 #include "runtime/event_loop.h"
 #include "shard/replica.h"
-#include "shard/state/shard_image.h"
+#include "shard/state/tree_image.h"
 
 namespace ridgeway {
 
@@ -17,17 +17,20 @@ namespace ridgeway {
 class ScanQueue {
  public:
   // Reads one page of the image's tree, in a few milliseconds, on another thread.
-  using PageScanner = absl::AnyInvocable<Result<pb::CutReply>(const EntryTree&)>;
+  using PageScanner = absl::AnyInvocable<Result<pb::CutReply>(const TreeImage&)>;
 
   explicit ScanQueue(EventLoop& loop) : loop_(loop), pause_timer_(loop) {}
 
   // Fails with unavailable if the queue is full.
-  void Submit(PageScanner scan_page, std::shared_ptr<const ShardImage> image, CutCallback respond);
+  void Submit(PageScanner scan_page, std::shared_ptr<const TreeImage> image, CutCallback respond);
+
+  // Answers the waiting jobs of `image` with `error`, so that they do not keep its pages.
+  void CancelJobs(const TreeImage& image, const Status& error);
 
  private:
   struct Job {
     PageScanner scan_page;
-    std::shared_ptr<const ShardImage> image;
+    std::shared_ptr<const TreeImage> image;
     CutCallback respond;
     Result<pb::CutReply> reply = pb::CutReply();
   };

@@ -3,7 +3,9 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <memory>
 
+#include "base/check.h"
 #include "base/path.h"
 #include "namespace/effects.h"
 #include "namespace/quota.h"
@@ -57,7 +59,14 @@ class ShardAuditor {
  public:
   ShardAuditor(const ShardImage& image, pb::ShardAudit& audit) : image_(image), audit_(audit) {}
 
-  void AuditPartition(const Partition& partition) {
+  void AuditPartition(size_t index) {
+    const Partition partition =
+        Partition::FromProto(image_.partitions.GetPartitionWithoutBoundaries(index));
+    // The digests of the relative paths, with the directory ids.
+    absl::flat_hash_set<std::pair<uint64_t, EntryId>> boundaries;
+    image_.partitions.VisitBoundaries(index, [&](const pb::Boundary& boundary) {
+      boundaries.emplace(ExtendDigest(0, boundary.relative_path()), boundary.directory_id());
+    });
     size_t delegated_count = 0;
     path_.clear();
     usage_ = {};
@@ -77,15 +86,13 @@ class ShardAuditor {
         Report(partition, path_, "is reachable twice");
       } else if (!directory.delegated) {
         ScanChildren(partition, {directory.children_key});
-      } else if (const auto boundary = partition.boundaries.find(path_);
-                 boundary != partition.boundaries.end() &&
-                 boundary->second.directory_id == directory.id) {
+      } else if (boundaries.contains({ExtendDigest(0, path_), directory.id})) {
         ++delegated_count;
       } else {
         Report(partition, path_, "is delegated but has no boundary record");
       }
     }
-    if (delegated_count != partition.boundaries.size()) {
+    if (delegated_count != boundaries.size()) {
       Report(partition, "", "has a boundary record without a delegated entry");
     }
     if (partition.quota && partition.quota->is_exact() &&
@@ -192,14 +199,30 @@ void AddUndecidedDirectories(const pb::Intent& intent, pb::ShardAudit& audit) {
 
 }  // namespace
 
-uint64_t ComputeDigest(const ShardImage& image) {
-  uint64_t digest = ExtendDigest(0, image.metadata.SerializeAsString());
+uint64_t ComputeMetadataDigest(const ShardImage& image) {
+  constexpr size_t kRangeBytes = 128 << 10;
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hasher(XXH3_createState(),
+                                                                        XXH3_freeState);
+  XXH3_64bits_reset(hasher.get());
+  const MessageWithPartitions metadata = image.EncodeMetadata();
   std::string bytes;
+  for (uint64_t offset = 0; offset < metadata.GetSizeBytes(); offset += kRangeBytes) {
+    metadata.AppendRange(offset, kRangeBytes, bytes);
+    XXH3_64bits_update(hasher.get(), bytes.data(), bytes.size());
+    bytes.clear();
+  }
+  uint64_t digest = XXH3_64bits_digest(hasher.get());
   for (RetryTableWriter writer(image.retries);
        writer.AppendBlock(/*target_bytes=*/1 << 20, bytes);) {
     digest = ExtendDigest(digest, bytes);
     bytes.clear();
   }
+  return digest;
+}
+
+uint64_t ComputeDigest(const ShardImage& image) {
+  uint64_t digest = image.metadata_digest ? *image.metadata_digest : ComputeMetadataDigest(image);
+  std::string bytes;
   image.tree.ScanAll([&](const EntryKey& key, const StoredEntry& entry) {
     AppendPutEffect(key, entry, bytes);
     digest = ExtendDigest(digest, bytes);
@@ -209,17 +232,21 @@ uint64_t ComputeDigest(const ShardImage& image) {
   return digest;
 }
 
-pb::ShardAudit AuditShard(const ShardImage& image) {
+pb::ShardAudit AuditShard(const ShardImage& image, bool lists_partitions) {
   const pb::NamespaceState& name_space = image.metadata.space();
   pb::ShardAudit audit;
   audit.set_shard(image.shard);
   audit.set_digest(ComputeDigest(image));
-  *audit.mutable_space()->mutable_partitions() = name_space.partitions();
+  if (lists_partitions) {
+    std::string encoded;
+    image.partitions.AppendEncoded(0, image.partitions.encoded_bytes(), encoded);
+    RIDGEWAY_CHECK(audit.mutable_space()->ParseFromString(encoded));
+  }
   *audit.mutable_space()->mutable_forwardings() = name_space.forwardings();
 
   ShardAuditor auditor(image, audit);
-  for (const pb::Partition& partition : name_space.partitions()) {
-    auditor.AuditPartition(Partition::FromProto(partition));
+  for (size_t index = 0; index < image.partitions.partition_count(); ++index) {
+    auditor.AuditPartition(index);
   }
   for (const pb::GarbageRange& root : name_space.removed_garbage()) auditor.CountUnreachable(root);
   for (const pb::GarbageRange& root : name_space.migrated_garbage()) auditor.CountUnreachable(root);

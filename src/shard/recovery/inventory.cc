@@ -14,10 +14,19 @@ namespace {
 constexpr int kMaxListedItemCount = 1 << 16;  // Of the entries and locations in one inventory.
 constexpr int kMinListedIdCount = 16;
 
-void DescribePartition(const ShardImage& image, const pb::Partition& partition,
-                       pb::ShardInventory& inventory) {
+void DescribeIfEmpty(const ShardImage& image, const pb::Partition& partition,
+                     pb::ShardInventory& inventory) {
+  bool is_empty = true;
+  const pb::Route& route = partition.route();
+  image.tree.Scan({partition.directory_key(), route.first_hash()}, route.last_hash(),
+                  [&](const EntryKey&, const StoredEntry&) { return is_empty = false; });
+  if (is_empty) (*inventory.add_empty_partitions() = route).clear_prefix();
+}
+
+void DescribePartition(const ShardImage& image, size_t index, pb::ShardInventory& inventory) {
+  const pb::Partition partition = image.partitions.GetPartitionWithoutBoundaries(index);
   EntryLookup lookup;
-  for (const pb::Boundary& boundary : partition.boundaries()) {
+  image.partitions.VisitBoundaries(index, [&](const pb::Boundary& boundary) {
     FindRelativePath(image.tree, image.hash_seed, partition.directory_key(),
                      boundary.relative_path(), lookup);
     pb::ShardInventory::DelegatedDirectory& directory = *inventory.add_delegated_directories();
@@ -26,12 +35,8 @@ void DescribePartition(const ShardImage& image, const pb::Partition& partition,
     directory.set_mtime_ns(lookup.entry.attributes.mtime_ns);
     directory.set_update_count(lookup.entry.attributes.version - 1);
     directory.set_attribute_block(lookup.entry.attributes.attribute_block);
-  }
-  bool is_empty = true;
-  const pb::Route& route = partition.route();
-  image.tree.Scan({partition.directory_key(), route.first_hash()}, route.last_hash(),
-                  [&](const EntryKey&, const StoredEntry&) { return is_empty = false; });
-  if (is_empty) (*inventory.add_empty_partitions() = route).clear_prefix();
+  });
+  DescribeIfEmpty(image, partition, inventory);
 }
 
 void DescribeTransactions(const pb::ShardMetadata& metadata, pb::ShardInventory& inventory) {
@@ -58,7 +63,8 @@ void FindSearchedEntries(const ShardImage& image, const pb::InventoryRequest& re
                          pb::ShardInventory& inventory) {
   const std::vector<EntryId> decoded = DecodeIdSet(request.searched_ids(), kMaxSearchedIdCount);
   const absl::flat_hash_set<EntryId> searched_ids(decoded.begin(), decoded.end());
-  for (const pb::Partition& partition : image.metadata.space().partitions()) {
+  for (size_t index = 0; index < image.partitions.partition_count(); ++index) {
+    const pb::Partition partition = image.partitions.GetPartitionWithoutBoundaries(index);
     VisitRelativePaths(image.tree, {partition.directory_key(), GetRange(partition.route())},
                        [&](std::string_view relative_path, const StoredEntry& entry) {
                          if (!searched_ids.contains(entry.attributes.id)) return;
@@ -211,26 +217,27 @@ pb::ShardInventory CreateInventory(const ShardImage& image, const pb::InventoryR
   }
   inventory.set_hash_seed(image.hash_seed);
   *inventory.mutable_recovery() = image.metadata.recovery();
-  *inventory.mutable_space()->mutable_partitions() = name_space.partitions();
   *inventory.mutable_space()->mutable_forwardings() = name_space.forwardings();
   inventory.mutable_space()->set_id_base(name_space.id_base());
   inventory.mutable_space()->set_version_clock(name_space.version_clock());
   *inventory.mutable_space()->mutable_garbage_queue()->mutable_header() =
       name_space.garbage_queue().header();
   inventory.set_entry_count(image.tree.entry_count());
-  if (name_space.last_trash_number() == 0) {
-    *inventory.mutable_space()->add_partitions() = MakeTrashRoot(image.shard).ToProto(image.shard);
+  for (size_t index = 0; index < image.partitions.partition_count(); ++index) {
+    DescribePartition(image, index, inventory);
   }
-  for (const pb::Partition& partition : inventory.space().partitions()) {
-    DescribePartition(image, partition, inventory);
+  if (name_space.last_trash_number() == 0) {
+    pb::Partition& trash_root = *inventory.mutable_space()->add_partitions();
+    trash_root = MakeTrashRoot(image.shard).ToProto(image.shard);
+    DescribeIfEmpty(image, trash_root, inventory);
   }
   DescribeTransactions(image.metadata, inventory);
   if (!request.searched_ids().empty()) FindSearchedEntries(image, request, inventory);
   if (!request.includes_ids()) return inventory;
-  for (const pb::Partition& partition : name_space.partitions()) {
+  for (const TreeImage::PartitionRoot& root : image.roots()) {
     pb::IdScanRange& scan = *inventory.add_unscanned_ranges();
-    *scan.mutable_range() = MakeRange(partition.directory_key(), GetRange(partition.route()));
-    scan.set_directory_id(partition.route().directory_id());
+    *scan.mutable_range() = MakeRange(root.children.directory, root.children.range);
+    scan.set_directory_id(root.directory_id);
   }
   ListIds(image, request, inventory);
   if (inventory.recovery().is_offline()) {

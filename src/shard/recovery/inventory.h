@@ -9,6 +9,7 @@ namespace ridgeway {
 inline constexpr size_t kMaxSearchedIdCount = 1 << 15;
 
 // Walks all entries if `request` has `searched_ids`.
+// If the result has a `space`, add the partitions of `image` with MessageWithPartitions.
 pb::ShardInventory CreateInventory(const ShardImage& image, const pb::InventoryRequest& request);
 
 }  // namespace ridgeway

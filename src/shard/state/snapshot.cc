@@ -50,16 +50,21 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
       AppendVarint(image_.metadata.feature_version(), block);
       return true;
     }
-    if (metadata_offset_ == 0 && (!image_.metadata.SerializeToString(&encoded_metadata_) ||
-                                  !handover_metadata_.AppendToString(&encoded_metadata_))) {
+    if (metadata_offset_ == 0) {
+      encoded_metadata_ = MessageWithPartitions(
+          image_.metadata.SerializeAsString() + handover_metadata_.SerializeAsString(),
+          pb::ShardMetadata::kSpaceFieldNumber, image_.partitions);
+    }
+    if (metadata_offset_ == 0 && (encoded_metadata_.GetSizeBytes() > INT32_MAX ||
+                                  image_.metadata.ByteSizeLong() > INT32_MAX)) {
       return Status(
           ErrorCode::kNoSpace,
           fmt::format("the partitions and transactions of shard {} exceed the limit of 2 GiB",
                       image_.shard));
     }
-    if (metadata_offset_ < encoded_metadata_.size()) {
+    if (metadata_offset_ < encoded_metadata_.GetSizeBytes()) {
       AppendFixed(BlockKind::kMetadata, block);
-      block.append(encoded_metadata_, metadata_offset_, kBlockBytes);
+      encoded_metadata_.AppendRange(metadata_offset_, kBlockBytes, block);
       metadata_offset_ += kBlockBytes;
       return true;
     }
@@ -77,7 +82,7 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
   const uint64_t* const max_pinned_bytes_;
   RetryTableWriter retry_writer_;
   EntryTreeWriter tree_writer_;
-  std::string encoded_metadata_;
+  MessageWithPartitions encoded_metadata_;
   size_t metadata_offset_ = 0;
   bool is_first_block_ = true;
 };

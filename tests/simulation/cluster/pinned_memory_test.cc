@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/coverage.h"
 #include "shard/state/shard_state.h"
 #include "simulation/cluster/cluster_fixture.h"
 
@@ -28,17 +29,21 @@ class PinnedMemoryTest : public ClusterFixture {
     return Create(path);
   }
 
+  void StartAndFillNode() {
+    StartCluster({.node_count = 1, .configure_node = [this](size_t, NodeOptions& options) {
+                    options.memory_limit_bytes = kLimitBytes;
+                    options.measure_usage = [this] { return ProcessUsage{MeasureResidentBytes()}; };
+                  }});
+    is_started_ = true;
+    while (MeasureResidentBytes() < kLimitBytes * 6 / 10) ASSERT_EQ(CreateFile(), ErrorCode::kOk);
+  }
+
   bool is_started_ = false;
   std::deque<std::string> paths_;
 };
 
 TEST_P(PinnedMemoryTest, ReplacementsDuringASnapshotWaitAndDoNotFail) {
-  StartCluster({.node_count = 1, .configure_node = [this](size_t, NodeOptions& options) {
-                  options.memory_limit_bytes = kLimitBytes;
-                  options.measure_usage = [this] { return ProcessUsage{MeasureResidentBytes()}; };
-                }});
-  is_started_ = true;
-  while (MeasureResidentBytes() < kLimitBytes * 6 / 10) ASSERT_EQ(CreateFile(), ErrorCode::kOk);
+  StartAndFillNode();
   raft::StateMachine& state_machine = *FindReplica();
   std::shared_ptr<raft::SnapshotSource> snapshot = state_machine.PinSnapshot();
   uint64_t max_resident_bytes = 0;
@@ -54,6 +59,44 @@ TEST_P(PinnedMemoryTest, ReplacementsDuringASnapshotWaitAndDoNotFail) {
   }
   EXPECT_GT(max_resident_bytes, kLimitBytes * 85 / 100);
   EXPECT_LT(max_resident_bytes, kLimitBytes * 93 / 100);
+}
+
+TEST_P(PinnedMemoryTest, ScansFailBeforeAWriteWaits) {
+  constexpr int kScanCount = 20;
+  StartAndFillNode();
+  std::vector<pb::CutRequest> keep_alives(kScanCount);
+  for (pb::CutRequest& keep_alive : keep_alives) {
+    pb::ControlRequest request;
+    request.mutable_begin_scan()->set_subtree_path("/");
+    const Result<pb::ControlReply> reply = cluster_->Control(request);
+    ASSERT_TRUE(reply.ok()) << reply.status().ToString();
+    keep_alive.set_cut_id(reply->begin_scan().shards(0).cut_id());
+    keep_alive.set_keep_alive(true);
+  }
+  size_t open_count = 0;
+  const auto send_keep_alives = [&] {
+    open_count = 0;
+    for (const pb::CutRequest& keep_alive : keep_alives) {
+      FindReplica()->HandleCutRequest(keep_alive,
+                                      [&](const auto& reply) { open_count += reply.ok(); });
+    }
+  };
+  send_keep_alives();
+  ASSERT_EQ(open_count, kScanCount);
+  const auto count_waits = [] {
+    return GetCoverageCounts().at("memory.write_waits_for_pinned_pages");
+  };
+  const uint64_t initial_wait_count = count_waits();
+  Duration max_latency{};
+  for (; open_count > 0; paths_.pop_front(), send_keep_alives()) {
+    ASSERT_FALSE(paths_.empty());
+    const TimePoint start_time = simulator_.Now();
+    ASSERT_EQ(Await([&](auto done) { client_->Delete(paths_.front(), {}, done); }), ErrorCode::kOk);
+    max_latency = std::max(max_latency, simulator_.Now() - start_time);
+    ASSERT_EQ(CreateFile(), ErrorCode::kOk);
+  }
+  EXPECT_EQ(count_waits(), initial_wait_count);
+  EXPECT_LT(max_latency, 250ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PinnedMemoryTest, GetTestSeeds());

@@ -41,17 +41,18 @@ class CutScannerTest : public testing::TestWithParam<uint32_t> {
                    .path = range.path,
                    .cursor = {range.directory_id, range.hash, range.name, range.last_hash}},
                   *request_.mutable_walk());
-    return CutScanner::Create(state_.name_space, request_);
+    return CutScanner::Create(request_);
   }
 
   // Starts at the root, and returns the selected paths.
   std::multiset<std::string> ScanSubtree(const std::string& subtree_path) {
     request_.set_subtree_path(subtree_path);
     std::multiset<std::string> paths;
+    const TreeImage image(state_.name_space, state_.name_space.ListSavedPartitions());
     ScanFrontier frontier;
     for (frontier.PushRange({.path = "/"}); !frontier.IsEmpty();) {
       const ScanRange range = frontier.PopRange(/*parallelism=*/4);
-      const pb::CutReply reply = *CreateScanner(range)->ScanPage(state_.name_space.tree());
+      const pb::CutReply reply = *CreateScanner(range)->ScanPage(image);
       const std::string items = reply.page() + reply.continuations();
       std::string directory = range.path;
       PageItem item;
