@@ -1,5 +1,6 @@
 #include "node/control/event_history.h"
 
+#include "node/dashboard/long_text.h"
 #include "node/rpc/controller_call.h"
 
 namespace ridgeway {
@@ -13,6 +14,7 @@ void FetchEvents(raft::GroupCaller& caller, const pb::ControllerRequest& request
     if (!reply.ok()) return done(std::move(reply));
     pb::EventsReply& page = *reply->mutable_control()->mutable_events();
     const bool is_oldest_page = !page.has_older_events() || page.events().empty();
+    for (pb::Event& event : *page.mutable_events()) ShortenEvent(event);
     page.mutable_events()->MergeFrom(newer_events.events());
     if (is_oldest_page) return done(std::move(reply));
     next_request.mutable_control()->mutable_events()->set_before_sequence(

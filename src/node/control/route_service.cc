@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/path.h"
+#include "node/dashboard/long_text.h"
 #include "routing/packed_locations.h"
 
 namespace ridgeway {
@@ -87,14 +88,22 @@ pb::ControlReply ListRoutes(const MapCopy& copy, const pb::ListRoutesRequest& re
   return reply;
 }
 
-void RouteCollector::Collect(Callback done, std::vector<pb::Route> routes) {
+void RouteCollector::Collect(Callback done, std::vector<pb::Route> routes,
+                             const pb::Route& last_route, size_t prefix_bytes) {
+  constexpr size_t kMaxWholePrefixBytes = 256 << 10;
   routes.reserve(copy_.route_table().GetRouteCount());
-  std::vector<pb::Route> page = copy_.route_table().GetRoutesAfter(
-      routes.empty() ? pb::Route() : routes.back(), kRoutePageBytes);
+  std::vector<pb::Route> page = copy_.route_table().GetRoutesAfter(last_route, kRoutePageBytes);
   if (page.empty()) return done(std::move(routes));
-  std::ranges::move(page, std::back_inserter(routes));
-  loop_.Yield(guard_.Wrap([this, done = std::move(done), routes = std::move(routes)]() mutable {
-    Collect(std::move(done), std::move(routes));
+  pb::Route page_end = page.back();
+  for (pb::Route& route : page) {
+    prefix_bytes += route.prefix().size();
+    if (prefix_bytes > kMaxWholePrefixBytes)
+      ShortenPath(route.prefix()).swap(*route.mutable_prefix());
+    routes.push_back(std::move(route));
+  }
+  loop_.Yield(guard_.Wrap([this, done = std::move(done), routes = std::move(routes),
+                           page_end = std::move(page_end), prefix_bytes]() mutable {
+    Collect(std::move(done), std::move(routes), page_end, prefix_bytes);
   }));
 }
 

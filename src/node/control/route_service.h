@@ -21,8 +21,10 @@ class RouteCollector {
 
   RouteCollector(EventLoop& loop, const MapCopy& copy) : loop_(loop), copy_(copy) {}
 
-  // Continues after the last of `routes`.
-  void Collect(Callback done, std::vector<pb::Route> routes = {});
+  // Appends those after `last_route` to `routes`, whose prefixes had `prefix_bytes`. After the
+  // first 256 KiB, each prefix is the result of ShortenPath.
+  void Collect(Callback done, std::vector<pb::Route> routes = {}, const pb::Route& last_route = {},
+               size_t prefix_bytes = 0);
 
  private:
   EventLoop& loop_;

@@ -8,6 +8,7 @@
 
 #include "base/name_hash.h"
 #include "base/path.h"
+#include "node/dashboard/long_text.h"
 #include "node/reporting/top_report.h"
 
 namespace ridgeway {
@@ -131,8 +132,10 @@ DirectoryServers FindDirectoryServers(const ClusterSnapshot& snapshot, const std
       servers.nodes.insert(report.node());
     }
   }
+  const std::string shortened_path = ShortenPath(path);
   for (const pb::Route& route : snapshot.routes) {
-    if (route.prefix() == path) servers.shards.insert(route.shard());
+    if (route.prefix() == path || route.prefix() == shortened_path)
+      servers.shards.insert(route.shard());
   }
   for (const pb::GroupStatus& shard : snapshot.status.shards()) {
     if (servers.shards.contains(shard.id()) && shard.leader() != kNoNode) {
