@@ -4,11 +4,13 @@
 #include <csignal>
 
 #include "admin/cut/keep_alive.h"
+#include "admin/environment.h"
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
 #include "client/blocking_driver.h"
 #include "client/scans/tree_scan.h"
+#include "scan/page_spool.h"
 
 namespace ridgeway {
 namespace {
@@ -97,6 +99,26 @@ Result<std::unique_ptr<ClusterCut>> BeginCutWithRoot(Session& session, const std
                             QuoteText(path), kMaxAttemptCount));
 }
 
+// A replica loses its cuts when it restarts, and a rolling restart waits before the last one. So a
+// scan that depends on that replica no longer waits for the reader of its output.
+void SpoolPagesOfLastReplica(ClusterCut& cut, CutWalker& walker, PageSpool& spool) {
+  constexpr Duration kMaxOutputPause = 2s;
+  const TimePoint deadline = GetEnvironment().Now() + kMaxOutputPause;
+  while (cut.DependsOnOneReplica() && GetEnvironment().Now() < deadline && spool.HasSpace()) {
+    Result<std::optional<CutPage>> page = walker.ReadPage();
+    if (!page.ok()) return;  // The next call repeats the error.
+    std::optional<CutPage>& next_page = *page;
+    if (!next_page) return cut.Release();
+    spool.PushPage(*std::move(next_page));
+  }
+}
+
+Result<std::optional<CutPage>> ReadNextPage(CutWalker& walker, PageSpool& spool) {
+  RIDGEWAY_ASSIGN_OR_RETURN(page, spool.PopPage());
+  if (page) return std::move(page);
+  return walker.ReadPage();
+}
+
 // Returns false if the cut has no entry at `path`.
 Result<bool> ScanCut(Session& session, const std::string& path, const pb::ScanFilter& filter,
                      const SubtreeVisitor& visitor, bool visits_root) {
@@ -122,15 +144,18 @@ Result<bool> ScanCut(Session& session, const std::string& path, const pb::ScanFi
     has_root = true;
     visitor.visit_totals(directory, totals);
   };
-  RIDGEWAY_RETURN_IF_ERROR(RunWithKeepAlive(*cut, [&](std::mutex& cut_mutex) -> Status {
+  PageSpool spool;
+  const auto visit_pages = [&](std::mutex& cut_mutex) -> Status {
     while (true) {
       if (has_root) RIDGEWAY_RETURN_IF_ERROR(visitor.finish_page());
       const std::lock_guard lock(cut_mutex);
-      RIDGEWAY_ASSIGN_OR_RETURN(page, walker.ReadPage());
+      RIDGEWAY_ASSIGN_OR_RETURN(page, ReadNextPage(walker, spool));
       if (!page) return Status();
       RIDGEWAY_RETURN_IF_ERROR(walker.VisitPage(*page, {visit_entry, visit_root, visit_totals}));
     }
-  }));
+  };
+  RIDGEWAY_RETURN_IF_ERROR(
+      RunWithKeepAlive(*cut, visit_pages, [&] { SpoolPagesOfLastReplica(*cut, walker, spool); }));
   return has_root;
 }
 

@@ -75,8 +75,17 @@ Result<std::unique_ptr<ClusterCut>> ClusterCut::Open(const ClientConfig& config,
   return cut;
 }
 
-ClusterCut::~ClusterCut() {
-  if (role_ == Role::kPartReader) return;
+ClusterCut::~ClusterCut() { Release(); }
+
+bool ClusterCut::DependsOnOneReplica() const {
+  return std::ranges::any_of(shards_, [](const Shard& shard) {
+    return shard.replicas.size() > 1 &&
+           std::ranges::count_if(shard.replicas, &Status::ok, &Replica::failure) == 1;
+  });
+}
+
+void ClusterCut::Release() {
+  if (role_ == Role::kPartReader || std::exchange(is_released_, true)) return;
   pb::CutRequest request;
   request.set_release(true);
   for (Shard& shard : shards_) {
@@ -236,6 +245,7 @@ void ClusterCut::Transmit(Replica& replica, pb::CutRequest request, Duration tim
   request.set_shard(replica.shard);
   request.set_cut_id(replica.cut_id);
   request.set_subtree_path(pinned_.subtree_path);
+  request.set_scan_token(pinned_.scan_token);
   pb::ControlRequest control;
   *control.mutable_cut() = std::move(request);
   SendControlRequest(*clients_.at(replica.node), control, timeout,
@@ -263,6 +273,7 @@ void ClusterCut::FailReplica(Replica& replica, const Status& cause) {
 
 void ClusterCut::ScheduleKeepAlive(Replica& replica) {
   context_->StartTimer(kKeepAliveInterval, [this, &replica] {
+    if (is_released_) return;
     pb::CutRequest request;
     request.set_keep_alive(true);
     Transmit(replica, request, timeout_,

@@ -58,8 +58,13 @@ class ClusterCut {
       const ClientConfig& config, PinnedCut pinned,
       AwaitedReplicas awaited = AwaitedReplicas::kMajority, Role role = Role::kOwner);
 
-  // The owner releases the cut on the replicas.
-  ~ClusterCut();
+  ~ClusterCut();  // Calls Release.
+
+  // The owner releases the cut on the replicas. No request may follow.
+  void Release();
+
+  // Returns true if all replicas of a shard but one have failed.
+  bool DependsOnOneReplica() const;
 
   const PinnedCut& pinned() const { return pinned_; }
   uint64_t cluster_id() const { return pinned_.cluster_id; }
@@ -127,6 +132,7 @@ class ClusterCut {
   std::vector<Shard> shards_;
   std::map<uint64_t, PendingRequest> pending_requests_;
   uint64_t last_request_id_ = 0;
+  bool is_released_ = false;
 };
 
 }  // namespace ridgeway

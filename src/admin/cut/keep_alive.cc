@@ -6,7 +6,8 @@
 
 namespace ridgeway {
 
-Status RunWithKeepAlive(ClusterCut& cut, absl::FunctionRef<Status(std::mutex& cut_mutex)> work) {
+Status RunWithKeepAlive(ClusterCut& cut, absl::FunctionRef<Status(std::mutex& cut_mutex)> work,
+                        absl::FunctionRef<void()> on_keep_alive) {
   constexpr Duration kInterval = 500ms;
   std::mutex mutex;
   std::condition_variable finished;
@@ -19,7 +20,10 @@ Status RunWithKeepAlive(ClusterCut& cut, absl::FunctionRef<Status(std::mutex& cu
   };
   const auto keep_alive = [&] {
     std::unique_lock lock(mutex);
-    while (!finished.wait_for(lock, kInterval, [&] { return result.has_value(); })) cut.KeepAlive();
+    while (!finished.wait_for(lock, kInterval, [&] { return result.has_value(); })) {
+      cut.KeepAlive();
+      on_keep_alive();
+    }
   };
   GetEnvironment().RunPipeline({run_work, keep_alive});
   return *std::move(result);

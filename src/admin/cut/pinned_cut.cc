@@ -140,8 +140,11 @@ Result<PinnedCut> PinSubtree(Session& session, const std::string& subtree_path,
   pb::ControlRequest request;
   request.mutable_begin_scan()->set_subtree_path(subtree_path);
   request.mutable_begin_scan()->set_includes_trash(includes_trash);
+  const uint64_t scan_token = GetEnvironment().GenerateRandom();
+  request.mutable_begin_scan()->set_scan_token(scan_token);
   RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
-  return PinnedCut{.subtree_path = subtree_path, .shards = reply.begin_scan()};
+  return PinnedCut{
+      .subtree_path = subtree_path, .shards = reply.begin_scan(), .scan_token = scan_token};
 }
 
 }  // namespace ridgeway

@@ -20,6 +20,7 @@ struct PinnedCut {
   std::string subtree_path = "/";
   // By id. A skipped shard has no replicas, and a replica whose node is down has no address.
   pb::BeginScanReply shards;
+  uint64_t scan_token = 0;    // See pb::SubtreeIntent.
   std::string change_cursor;  // Only from PinAllShards, if the feed is on and no shard is skipped.
 };
 

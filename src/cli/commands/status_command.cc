@@ -86,6 +86,7 @@ Json ConvertGroup(const pb::GroupStatus& group) {
 
 Json ConvertShard(const pb::GroupStatus& shard) {
   Json result = ConvertGroup(shard);
+  result["sole_scan_replicas"] = shard.sole_scan_replicas();
   const pb::ShardSummary& summary = shard.summary();
   AddMeasurements(shard.has_summary(),
                   {{"entry_count", summary.entry_count()},
@@ -259,6 +260,10 @@ std::set<NodeId> FindLaggingNodes(const pb::StatusReply& status) {
   return nodes;
 }
 
+bool HasSoleScanReplica(const pb::GroupStatus& shard) {
+  return !shard.sole_scan_replicas().empty();
+}
+
 std::string DescribeUnsettledCluster(const Result<pb::StatusReply>& status) {
   constexpr size_t kMaxListedNodeCount = 10;
   if (!status.ok()) return status.status().message();
@@ -279,7 +284,7 @@ std::string DescribeUnsettledCluster(const Result<pb::StatusReply>& status) {
     if (const std::set<NodeId> nodes = FindLaggingNodes(*status); !nodes.empty()) {
       causes.push_back(
           fmt::format("replicas on these nodes have not caught up: {}", fmt::join(nodes, ", ")));
-    } else if (status->serving()) {
+    } else if (status->serving() && !std::ranges::any_of(status->shards(), HasSoleScanReplica)) {
       causes.emplace_back("replicas or leaders are not yet on their final nodes");
     }
   }

@@ -82,11 +82,11 @@ class StatusBuilder {
     status_.set_partial_counters(!leaderless_shards_.empty());
     status_.set_serving(map_.GetRouteVersion(kFirstShard) > 0 && leaderless_shards_.empty() &&
                         offline_shards_.empty());
-    status_.set_settled(status_.serving() && status_.controller_available() && !is_moving_ &&
-                        !has_lagging_replica_ && !HasDamagedFile() && HasControllerMap() &&
-                        down_nodes_.empty() && map_.GetShardCount() >= active_node_count_ &&
-                        min_voter_count_ >=
-                            std::min<size_t>(map_.settings().replica_count(), active_node_count_));
+    status_.set_settled(
+        status_.serving() && status_.controller_available() && !is_moving_ &&
+        !has_lagging_replica_ && !HasDamagedFile() && HasControllerMap() && down_nodes_.empty() &&
+        sole_scan_nodes_.empty() && map_.GetShardCount() >= active_node_count_ &&
+        min_voter_count_ >= std::min<size_t>(map_.settings().replica_count(), active_node_count_));
     AddWarnings();
     return std::move(status_);
   }
@@ -161,6 +161,7 @@ class StatusBuilder {
     FindColocatedContainers(group);
     if (has_leader) FindLaggingReplicas(*report->second, group);
     if (!is_shard) return;
+    FindSoleScanReplicas(group);
     is_moving_ |= group.leader() != GetDesiredLeader(record) && !DeclinesLeadership(record);
     if (!has_leader) return leaderless_shards_.push_back(record.id());
     ++roles_[group.leader()].leader_count;
@@ -197,6 +198,23 @@ class StatusBuilder {
         group.add_lagging_replicas(id);
         has_lagging_replica_ = true;
       }
+    }
+  }
+
+  void FindSoleScanReplicas(pb::GroupStatus& group) {
+    if (group.replicas_size() < 2) return;
+    std::map<uint64_t, std::vector<NodeId>> nodes_by_scan;
+    for (const NodeId id : group.replicas()) {
+      const pb::NodeReport* report = FindReport(node_reports_, id);
+      if (report == nullptr) continue;
+      const auto cuts = std::ranges::find(report->cuts(), group.id(), &pb::OpenCuts::shard);
+      if (cuts == report->cuts().end()) continue;
+      for (const uint64_t cut_id : cuts->running_scan_ids()) nodes_by_scan[cut_id].push_back(id);
+    }
+    for (const auto& [cut_id, nodes] : nodes_by_scan) {
+      if (nodes.size() > 1 || absl::c_linear_search(group.sole_scan_replicas(), nodes[0])) continue;
+      group.add_sole_scan_replicas(nodes[0]);
+      sole_scan_nodes_.insert(nodes[0]);
     }
   }
 
@@ -285,6 +303,8 @@ class StatusBuilder {
         "nodes in containers that share a machine with another replica of their group "
         "(set failure_domain to the machine's name)",
         {colocated_nodes_.begin(), colocated_nodes_.end()});
+    AddListWarning("nodes with the last copy of a running scan, which their restart would fail",
+                   {sole_scan_nodes_.begin(), sole_scan_nodes_.end()});
     AddRollbackWarnings();
     AddForkWarnings();
     AddDamageWarnings();
@@ -484,6 +504,7 @@ class StatusBuilder {
   std::vector<NodeId> expiring_nodes_;
   std::set<NodeId> colocated_nodes_;
   std::set<NodeId> declining_nodes_;
+  std::set<NodeId> sole_scan_nodes_;
   std::set<NodeId> conflicting_nodes_;
   std::set<ShardId> shards_of_other_history_;  // With a leader that lacks the recorded entry.
   size_t active_node_count_ = 0;

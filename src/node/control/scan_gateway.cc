@@ -47,31 +47,36 @@ void ScanGateway::BeginScan(const pb::BeginScanRequest& request, const std::stri
     return done(status);
   }
   const TimePoint deadline = loop.Now() + timeout;
+  const uint64_t scan_token =
+      copy.GetFeatureVersion() >= kScanTokenFeatureVersion ? request.scan_token() : 0;
   // Only the whole namespace has a route to the trash, and no lock has a longer path.
   if (request.includes_trash() || IsRootPath(path) || IsTrashPath(path) ||
       path.size() > kMaxPathBytes) {
-    return PinShards(kFirstShard, "", owner, deadline, std::move(done));
+    return PinShards(kFirstShard, "", owner, scan_token, deadline, std::move(done));
   }
   const std::optional<pb::Route> route = copy.FindRoute({path, 0});
-  PinShards(route ? route->shard() : kFirstShard, path, owner, deadline, std::move(done));
+  PinShards(route ? route->shard() : kFirstShard, path, owner, scan_token, deadline,
+            std::move(done));
 }
 
 void ScanGateway::PinShards(ShardId coordinator, const std::string& subtree_path,
-                            const std::string& owner, TimePoint deadline, Callback done) const {
+                            const std::string& owner, uint64_t scan_token, TimePoint deadline,
+                            Callback done) const {
   pb::ShardAdminRequest request;
   pb::BeginCutRequest& begin = *request.mutable_begin_cut();
   begin.set_shard_count(copy.GetShardCount());
   begin.set_scan_owner(owner);
+  begin.set_scan_token(scan_token);
   begin.set_subtree_path(subtree_path);
   const ShardId entry_shard = subtree_path.empty() ? 0 : coordinator;
-  auto on_reply = [*this, entry_shard, owner, deadline,
+  auto on_reply = [*this, entry_shard, owner, scan_token, deadline,
                    done = std::move(done)](const Result<pb::ShardAdminReply>& result) mutable {
     if (!result.ok()) return done(result.status());
     const auto error = static_cast<ErrorCode>(result->error());
     if (error == ErrorCode::kNotFound && entry_shard != 0) {
       // The route is out of date, or the directory has gone.
       RIDGEWAY_COVER("scan.entry_shard_missed");
-      return PinShards(kFirstShard, "", owner, deadline, std::move(done));
+      return PinShards(kFirstShard, "", owner, scan_token, deadline, std::move(done));
     }
     if (error != ErrorCode::kOk) {
       return done(AddContext("cannot pin a consistent cut", Status(error, result->message())));

@@ -20,13 +20,13 @@ std::optional<pb::ControlRequest> AuthorizeScanRequest(const Principal& principa
 struct ScanGateway {
   using Callback = absl::AnyInvocable<void(Result<pb::ControlReply>)>;
 
-  // Only the credential `owner` and administrators can read the cut.
+  // Only the credential `owner`, the holder of the token and administrators can read the cut.
   void BeginScan(const pb::BeginScanRequest& request, const std::string& owner, Duration timeout,
                  Callback done) const;
 
   // With an empty `subtree_path`, pins every shard.
   void PinShards(ShardId coordinator, const std::string& subtree_path, const std::string& owner,
-                 TimePoint deadline, Callback done) const;
+                 uint64_t scan_token, TimePoint deadline, Callback done) const;
 
   const EventLoop& loop;
   const MapCopy& copy;

@@ -151,6 +151,8 @@ pb::NodeReport Reporter::CreateReport() {
     if (member->replica != nullptr) {
       pb::ShardLoad load = member->replica->CreateLoadReport();
       if (group.IsLeader() || load.has_total()) *report.add_loads() = std::move(load);
+      if (pb::OpenCuts cuts = member->replica->DescribeCuts(); cuts.cut_count() > 0)
+        *report.add_cuts() = std::move(cuts);
     }
     if (!group.IsLeader()) continue;
     pb::GroupReport& group_report = *report.add_groups();

@@ -123,6 +123,7 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb
   pb::SubtreeIntent pin = MakeSubtreeIntent(pb::SubtreeIntent::PIN, path.empty() ? "/" : path);
   pin.set_lifetime_ms(3 * monitor_.GetStepTimeout() / 1ms);
   if (request.has_scan_owner()) pin.set_scan_owner(request.scan_owner());
+  pin.set_scan_token(request.scan_token());
   pin.set_keeps_no_image(request.keeps_no_image());
   pin.set_verifies_garbage(request.verifies_garbage());
   if (IsSubtreePin(pin)) {
