@@ -11,11 +11,14 @@ A file has one kernel inode for each version that is open, and the kernel keeps 
 | One inode for each id, as NFS has | The kernel's locks would work. But an inode has one size and one set of pages, so no reader could keep its version |
 | **`getlk`, `setlk` and `flock` in the daemon** | Chosen. A lock is now a request: 6,200 to 9,800 pairs of lock and unlock a second, against 320,000 to 400,000. Each `close` of a reader is one too |
 
-The kernel sends no unlock at a close. So `FLUSH` removes the process's `fcntl` locks, and `RELEASE` those of `flock` and `F_OFD_SETLK`. `RELEASE` is answered before its publication, since the kernel
-has only 256 background requests outstanding. The daemon cannot tell an open file description's lock from a process's, so it detects deadlocks for both. A random test compares the table with a local file's locks.
+The kernel sends no unlock at a close. So `FLUSH` removes the process's `fcntl` locks, and `RELEASE` those of `flock` and `F_OFD_SETLK`. `RELEASE` is a background request. With a limit of 256 of those, a tester's
+`flock` outlived its `close` behind other files' reads, so the limit is now 65,535. The daemon cannot tell an open file description's lock from a process's, so it detects deadlocks for both. A random test compares the table with a local file's locks.
 
 Shared locks were not enough for SQLite. After another host's commit, an idle connection read its former version, and wrote a journal of obsolete pages that the next process rolled back.
 So a descriptor of a version that is known to be obsolete gets no write lock for a part of the file. Locks of the whole file, which serve as mutexes, still work.
+
+The first version found a file's nodes by name. After `trash restore` had given its directory a new inode, a tester's SQLite again lost 20 rows, and in WAL mode got `SIGBUS`: two inodes shared locks, but not
+pages. So a lookup now moves an open node of the same id to the name that it found, and a publication marks all others as stale.
 
 An `open` through a bind mount or `/proc/self/fd` has no lookup, and FUSE does not say so. A lookup in each `open` would double its round trips. So the daemon remembers each thread's last lookup for 0.1 s, and
 revalidates without one. If the inode is not open, it then becomes the current version. Otherwise the call gets `ESTALE`. A handle with `direct_io` could read the other version, but `fstat` and

@@ -67,6 +67,17 @@ Async<Result<NodeInfo>> FileSystem::LookupEntry(NodePointer parent, std::string_
     Result<Entry> entry = co_await calls_.Lookup(Target(parent, name));
     if (!entry.ok() && !IsMissing(entry.status())) co_return entry.status();
     node = nodes_.FindChild(*parent, name);
+    // Another client has moved an open file, or has replaced its directory. Its processes must
+    // still share one inode, or learn that theirs is stale.
+    const NodePointer moved = entry.ok() ? nodes_.FindMovedNode(entry->id, node) : nullptr;
+    if (moved && moved != locked) {
+      locked = moved;
+      continue;
+    }
+    if (moved) {
+      nodes_.Reattach(moved, parent, name);
+      node = moved;
+    }
     const bool has_overlap =
         node && node != locked && (node->is_locked || node->change_sequence > sequence);
     locked = node;
@@ -168,7 +179,9 @@ std::optional<NodeInfo> FileSystem::RegisterListed(const Listing& listing, const
   if (ttl <= 0s || directory->change_sequence > listing.current->sequence) return std::nullopt;
   const NodePointer node = nodes_.FindChild(*directory, item.name);
   if (node && node->entry != item.entry) return std::nullopt;
-  if (HasAppendsInOtherVersion(item.entry, node)) return std::nullopt;
+  if (HasAppendsInOtherVersion(item.entry, node) || nodes_.FindMovedNode(item.entry.id, node)) {
+    return std::nullopt;
+  }
   return Register(directory, item.name, item.entry, listing.current->requested_at);
 }
 

@@ -83,6 +83,14 @@ std::vector<NodePointer> NodeTable::ListOpenNodes(uint64_t entry_id) const {
   return result;
 }
 
+NodePointer NodeTable::FindMovedNode(uint64_t entry_id, const NodePointer& named) const {
+  if (named && named->file && named->entry.id == entry_id) return nullptr;
+  for (const NodePointer& node : ListOpenNodes(entry_id)) {
+    if (!node->is_stale && !node->is_unlinked) return node;
+  }
+  return nullptr;
+}
+
 std::vector<NodePointer> NodeTable::ListVersions(const NodePointer& node) const {
   if (!node) return {};
   std::vector<NodePointer> versions = ListOpenNodes(node->entry.id);
@@ -128,6 +136,17 @@ void NodeTable::Move(const NodePointer& node, const NodePointer& parent, std::st
   RecordChange(*node);
   if (!was_attached) return;
   if (const NodePointer replaced = FindChild(*parent, name)) Detach(*replaced);
+  Attach(node);
+  AddToEvictionOrder(*node);
+}
+
+void NodeTable::Reattach(const NodePointer& node, const NodePointer& parent,
+                         std::string_view name) {
+  Detach(*node);
+  Move(node, parent, name);
+  if (const NodePointer replaced = FindChild(*parent, name)) {
+    replaced->entry.is_directory() ? MarkStale(*replaced) : Detach(*replaced);
+  }
   Attach(node);
   AddToEvictionOrder(*node);
 }

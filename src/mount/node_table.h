@@ -33,6 +33,9 @@ class NodeTable {
   void AddOpenNode(const Node& node);
   void RemoveOpenNode(const Node& node);
   std::vector<NodePointer> ListOpenNodes(uint64_t entry_id) const;
+  // Returns an open node of the file that is not known to be stale, unless `named` is one. That is
+  // the node, or null, of the name under which the file was found.
+  NodePointer FindMovedNode(uint64_t entry_id, const NodePointer& named) const;
   // Returns `node`, unless it is null, and the open nodes of other versions of its file.
   std::vector<NodePointer> ListVersions(const NodePointer& node) const;
 
@@ -42,6 +45,8 @@ class NodeTable {
   // Undoes MarkStale. The node stays detached if another one that is in use has its name.
   void MarkCurrent(const NodePointer& node);
   void Move(const NodePointer& node, const NodePointer& parent, std::string_view name);
+  // As Move, but it also attaches a detached node.
+  void Reattach(const NodePointer& node, const NodePointer& parent, std::string_view name);
 
   uint64_t sequence() const { return sequence_; }
   void RecordChange(Node& node);

@@ -112,6 +112,9 @@ Async<Status> FileSystem::Publish(NodePointer node, PartialAppendPolicy policy) 
   Status draft_status = status;
   if (entry.ok()) {
     nodes_.SetEntry(*node, std::move(*entry));
+    for (const NodePointer& other : nodes_.ListOpenNodes(node->entry.id)) {
+      if (!IsSameNode(other->entry, node->entry)) nodes_.MarkStale(*other);
+    }
     draft_status = co_await ContinueDraft(node, *publication);
   }
   nodes_.RecordChange(*node);

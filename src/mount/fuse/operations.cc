@@ -15,7 +15,10 @@ namespace ridgeway::mount {
 namespace {
 
 constexpr std::string_view kUserPrefix = "user.";
-constexpr unsigned kMaxBackgroundRequestCount = 256;
+// Beyond the first number, the kernel reads less ahead. Beyond the second it queues requests, also
+// the release that ends a `flock`.
+constexpr unsigned kCongestionThreshold = 256;
+constexpr unsigned kMaxBackgroundRequestCount = UINT16_MAX;
 constexpr off_t kDotEntryCount = 2;
 
 bool SendEntry(fuse_req_t request, const NodeInfo& info) {
@@ -59,7 +62,7 @@ void Initialize(void* user_data, fuse_conn_info* connection) {
   connection->want &= ~FUSE_CAP_READDIRPLUS_AUTO;
   if (!context.caches_files) connection->want &= ~FUSE_CAP_READDIRPLUS;
   connection->max_background = kMaxBackgroundRequestCount;
-  connection->congestion_threshold = kMaxBackgroundRequestCount;
+  connection->congestion_threshold = kCongestionThreshold;
   context.init_reply_flags = FUSE_PARALLEL_DIROPS;
 }
 

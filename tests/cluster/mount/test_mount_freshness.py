@@ -1,13 +1,14 @@
 """A call sees the current entry, also if it starts at a descriptor or conflicts with others."""
 
 import errno
+import fcntl
 import os
 import stat
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 
 import pytest
 
@@ -184,6 +185,24 @@ def test_descriptor_works_again_once_its_tree_is_back(mount, client, directory):
         client.rename(f"{directory}/moved", f"{directory}/job")
         os.unlink("file", dir_fd=descriptor)
         assert os.listdir(descriptor) == []
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_open_file_is_found_below_a_new_directory(create_mount, other_mount, is_written):
+    mount = create_mount("--directory-ttl", 0)
+    (mount / "job").mkdir()
+    (mount / "job/file").write_bytes(b"old")
+    with open(mount / "job/file", "r+b", 0) as first:
+        os.rename(other_mount / "job", other_mount / "former")
+        os.mkdir(other_mount / "job")
+        os.rename(other_mount / "former/file", other_mount / "job/file")
+        if is_written:
+            append_bytes(other_mount / "job/file", b"er")
+        with open(mount / "job/file", "r+b", 0) as second:
+            second.write(b"N")
+            assert first.read() == (b"old" if is_written else b"Nld")
+        with expect_errno(errno.ESTALE) if is_written else nullcontext():
+            fcntl.lockf(first, fcntl.LOCK_EX, 1)
 
 
 def test_call_by_path_reaches_the_replacement_of_a_directory(create_mount, client, directory):

@@ -13,7 +13,7 @@ import pytest
 
 from file_process import FileProcess
 from local_cluster import wait_until
-from mounts import append_bytes, create_mount, mount, other_mount
+from mounts import append_bytes, create_mount, list_objects, mount, other_mount
 
 __all__ = ["create_mount", "mount", "other_mount"]  # Fixtures.
 
@@ -73,6 +73,25 @@ def test_mount_ends_while_a_process_waits_for_a_lock(mount, open_in_process):
     os.kill(mount.get_pid(), signal.SIGTERM)
     assert mount.process.wait(timeout=60) == 0
     assert waiter.get_result() == "ENOTCONN"
+
+
+def test_close_ends_a_flock_while_many_reads_are_pending(mount, other_mount, open_in_process,
+                                                         tmp_path):
+    read_count = 256  # The mount's threshold of congestion.
+    (other_mount / "data").write_bytes(bytes(read_count << 16))
+    object_path, = list_objects(tmp_path)
+    object_path.unlink()
+    os.mkfifo(object_path)  # To open it blocks.
+    holder, other, reader = (open_in_process(mount / name) for name in ("lock", "lock", "data"))
+    assert holder.run_call("flock", fcntl.LOCK_EX) is None
+    try:
+        for index in range(read_count):
+            assert reader.run_call("posix_fadvise", index << 16, 1, os.POSIX_FADV_WILLNEED) is None
+        assert holder.run_call("close") is None
+        assert other.run_call("flock", fcntl.LOCK_EX | fcntl.LOCK_NB) is None
+    finally:
+        with open(object_path, "r+b", 0):
+            object_path.unlink()
 
 
 def test_deadlock_is_reported(mount, open_in_process):
