@@ -66,11 +66,17 @@ pb::GarbageQueueState GarbageQueue::SaveState() const {
 void GarbageQueue::Configure(const pb::GarbageSettings& settings) {
   if (settings.version() <= header_.settings().version()) return;
   *header_.mutable_settings() = settings;
-  if (!IsBugInjected("garbage_settings_keep_verification")) ResetVerification();
+  if (!IsBugInjected("garbage_settings_keep_verification") &&
+      !IsBugInjected("backlog_keeps_old_garbage_delay")) {
+    ResetVerification();
+  }
 }
 
 bool GarbageQueue::Suspend(std::string_view reason, bool records_start, uint64_t fence_id) {
-  if (!IsBugInjected("suspension_keeps_verification")) ResetVerification();
+  if (!IsBugInjected("suspension_keeps_verification") &&
+      !IsBugInjected("garbage_ignores_suspension")) {
+    ResetVerification();
+  }
   const bool is_new = !absl::c_linear_search(header_.suspensions(), reason);
   if (is_new) {
     if (reason.size() > kMaxReasonBytes || header_.suspensions_size() >= kMaxSuspensionCount) {

@@ -135,8 +135,8 @@ std::string FormatText(const CheckResult& result) {
       !report.problems.empty() ? "FAILED"
       : result.IsOk()          ? "ok"
       : result.queued.count > 0
-          ? "intact, but the garbage queue will free the data of existing files"
-          : "intact, but deleting a file with a shared location frees the data of another";
+          ? "intact, but the garbage queue has locations of existing files"
+          : "intact, but files that are not marked as shared have the same location";
   return text +
          fmt::format("checked {} entries in {} partitions, on {} replicas of {} shards: {}\n",
                      report.entry_count, report.partition_count, report.replica_count,

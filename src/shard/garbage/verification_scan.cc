@@ -100,8 +100,11 @@ void VerificationScan::AddPage(size_t page_index, const pb::ShardReply& reply) {
 
 void VerificationScan::Job::RunStep() {
   if (!std::exchange(is_indexed, true)) matcher->BuildIndex();
-  is_finished = !holders.ScanPage([this](std::span<const Location> locations) {
-    return !IsBugInjected("verification_finds_no_holder") && matcher->MarkHeld(locations);
+  // A verification would hide the second bug from every collector.
+  const bool ignores_holders = IsBugInjected("verification_finds_no_holder") ||
+                               IsBugInjected("sweep_ignores_unmarked_files");
+  is_finished = !holders.ScanPage([&](std::span<const Location> locations) {
+    return !ignores_holders && matcher->MarkHeld(locations);
   });
 }
 

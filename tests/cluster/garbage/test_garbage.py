@@ -16,14 +16,23 @@ import ridgeway.fsspec
 from local_cluster import REPOSITORY_ROOT, wait_until
 
 
-def drain_garbage(cluster, client):
-    """Returns the sorted object ids of all deliverable locations."""
-    wait_until(lambda: not cluster.run_json("garbage", "status")["erasing_shards"], "reclamation")
+def drain_garbage(cluster, client, held_count=0):
+    """Returns the sorted object ids of all deliverable locations.
+
+    The verification may drop `held_count` entries. Any other would be a wrong release.
+    """
+    def get_final_status():
+        status = cluster.run_json("garbage", "status")
+        return None if status["erasing_shards"] else status
+
+    queued_count = wait_until(get_final_status, "reclamation")["location_count"]
     objects = []
     while (batch := client.read_garbage()).locations:
         assert len(batch.locations) <= 1000
         objects += [location.object for location in batch.locations]
         client.acknowledge_garbage(batch)
+    remaining_count = cluster.run_json("garbage", "status")["location_count"]
+    assert queued_count - len(objects) - remaining_count <= held_count, "files had queued locations"
     return sorted(objects)
 
 

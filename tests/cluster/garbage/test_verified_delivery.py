@@ -42,7 +42,7 @@ def test_reader_cannot_have_the_data_of_another_team_freed(cluster, client, tmp_
     with ridgeway.Client(config_path, timeout=60) as team_client:
         team_client.create("/team/copy/own", 1, [(7, 100)])
         team_client.remove_tree("/team/copy", permanent=True)
-    assert drain_garbage(cluster, client) == [100]
+    assert drain_garbage(cluster, client, held_count=10) == [100]
     client.unseal_tree("/data")
     client.remove_tree("/data", permanent=True)
     assert drain_garbage(cluster, client) == list(range(10))
@@ -53,7 +53,7 @@ def test_import_of_a_renamed_file_keeps_the_data_of_both(cluster, client):
     client.rename("/data/1", "/team/renamed")
     cluster.run("import", "-", stdin=export.encode())
     client.delete("/data/1")
-    assert drain_garbage(cluster, client) == []
+    assert drain_garbage(cluster, client, held_count=1) == []
     client.delete("/team/renamed")
     assert drain_garbage(cluster, client) == [1]
 
@@ -63,7 +63,7 @@ def test_unmarked_copy_frees_no_data_of_a_clone(cluster, client):
     client.seal_tree("/data")
     client.clone_tree("/data", "/team/clone")
     client.delete("/team/copy")
-    assert drain_garbage(cluster, client) == []
+    assert drain_garbage(cluster, client, held_count=1) == []
 
 
 def test_update_that_is_reverted_within_the_delay_keeps_its_location(cluster, client):
@@ -71,7 +71,7 @@ def test_update_that_is_reverted_within_the_delay_keeps_its_location(cluster, cl
     client.update("/data/1", locations=[(7, 100)])
     client.update("/data/1", locations=[(7, 1)])
     cluster.run("garbage", "enable", "--delay", 0)
-    assert drain_garbage(cluster, client) == [100]
+    assert drain_garbage(cluster, client, held_count=1) == [100]
 
 
 def test_node_that_the_backlog_has_filled_drains_during_deletes(create_cluster):

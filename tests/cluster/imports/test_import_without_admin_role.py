@@ -162,7 +162,7 @@ def test_file_that_was_trashed_outside_the_grants_frees_no_imported_location(clu
     client.remove_tree("/other/old")
     import_objects(config_path, [1])
     cluster.run("trash", "purge")
-    assert drain_garbage(cluster, client) == [0, *range(2, 10)]
+    assert drain_garbage(cluster, client, held_count=1) == [0, *range(2, 10)]
 
 
 def delete_file_during_its_import(client, config_path, removes_tree=False, last_lines=b""):
@@ -196,7 +196,7 @@ def test_location_that_is_released_during_the_import_fails_it(cluster, client, c
 
 def test_location_that_is_released_during_the_import_is_not_freed(cluster, client, config_path):
     delete_file_during_its_import(client, config_path)
-    assert has_file(client, 1) and drain_garbage(cluster, client) == []
+    assert has_file(client, 1) and drain_garbage(cluster, client, held_count=1) == []
 
 
 @pytest.mark.parametrize("has_admin_role", [False, True])
@@ -240,7 +240,7 @@ def test_killed_import_keeps_a_location_that_was_trashed(cluster, client, config
         finally:
             process.kill()
     cluster.run("trash", "purge")
-    assert 1 not in drain_garbage(cluster, client)
+    assert 1 not in drain_garbage(cluster, client, held_count=1)
 
 
 def test_trashed_ancestor_of_a_second_grant_is_searched(cluster, client, tmp_path):

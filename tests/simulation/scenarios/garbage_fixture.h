@@ -95,14 +95,25 @@ class GarbageScenarioTest : public testing::Test {
         StartCall([&](auto& client, const auto& done) { client.AcknowledgeGarbage(batch, done); }));
   }
 
-  // Sorted.
-  Objects DrainGarbage() {
+  uint64_t CountQueuedLocations() {
+    uint64_t count = 0;
+    VisitReplicas(test_.cluster(), [&](size_t, raft::Group& group, const Replica& replica) {
+      if (group.IsLeader())
+        count += replica.state().name_space.store().garbage_queue().header().location_count();
+    });
+    return count;
+  }
+
+  // Sorted. The verification may drop `held_count` entries. Any other would be a wrong release.
+  Objects DrainGarbage(uint64_t held_count = 0) {
     test_.WaitUntilQuiescent();
+    const uint64_t queued_count = CountQueuedLocations();
     Objects objects;
     for (GarbageBatch batch; !(batch = *ReadGarbage()).locations.empty();) {
       std::ranges::copy(GetObjects(batch), std::back_inserter(objects));
       EXPECT_EQ(AcknowledgeGarbage(batch), kOk);
     }
+    EXPECT_LE(queued_count, objects.size() + CountQueuedLocations() + held_count);
     std::ranges::sort(objects);
     return objects;
   }

@@ -57,7 +57,7 @@ TEST_F(GarbageVerificationTest, OnlyTheLastOwnerFreesALocation) {
   Create("/a/g", {2});
   Create("/b/h", {3});
   Delete("/a/f");
-  EXPECT_THAT(DrainGarbage(), ElementsAre(1));
+  EXPECT_THAT(DrainGarbage(/*held_count=*/2), ElementsAre(1));
   EXPECT_EQ(GetQueue(2).header().location_count(), 0);
   Delete("/a/g");
   Delete("/b/h");
@@ -71,7 +71,7 @@ TEST_F(GarbageVerificationTest, TrashedFileHoldsItsLocationUntilThePurge) {
   ASSERT_EQ(test_.Wait(test_.StartTrashTree("/b/tree")), kOk);
   ASSERT_EQ(test_.Wait(test_.StartTrashTree("/b")), kOk);  // A partition of its own.
   ReleaseObjects("/a", {1, 2, 3});
-  EXPECT_THAT(DrainGarbage(), ElementsAre(3));
+  EXPECT_THAT(DrainGarbage(/*held_count=*/2), ElementsAre(3));
   for (const TrashedTree& tree : test_.ListTrash())
     ASSERT_EQ(test_.Wait(test_.StartPurge(tree.id)), kOk);
   EXPECT_THAT(DrainGarbage(), ElementsAre(1, 2));
@@ -86,7 +86,7 @@ TEST_F(GarbageVerificationTest, LocationThatIsReusedWithinTheDelayStays) {
   EXPECT_THAT(DrainGarbage(), ElementsAre(1));
   Create("/b/f", {2});
   test_.simulator().RunFor(20s);
-  EXPECT_THAT(DrainGarbage(), ElementsAre(3));
+  EXPECT_THAT(DrainGarbage(/*held_count=*/1), ElementsAre(3));
 }
 
 TEST_F(GarbageVerificationTest, DelayCountsFromTheLastRelease) {
@@ -96,7 +96,7 @@ TEST_F(GarbageVerificationTest, DelayCountsFromTheLastRelease) {
   test_.simulator().RunFor(20s);
   Delete("/b/f");
   test_.simulator().RunFor(20s);
-  EXPECT_THAT(DrainGarbage(), IsEmpty());
+  EXPECT_THAT(DrainGarbage(/*held_count=*/1), IsEmpty());
   test_.simulator().RunFor(12s);
   EXPECT_THAT(DrainGarbage(), ElementsAre(1));
 }
@@ -127,7 +127,7 @@ TEST_F(GarbageVerificationTest, WriteDuringASuspensionHoldsAVerifiedLocation) {
   SetSuspension(true);
   Create("/b/f", {1});
   SetSuspension(false);
-  EXPECT_THAT(DrainGarbage(), ElementsAre(2));
+  EXPECT_THAT(DrainGarbage(/*held_count=*/1), ElementsAre(2));
   EXPECT_THAT(GetQueue(2).SaveState().freed_locations().objects(), ElementsAre(1, 2));
 }
 
@@ -159,7 +159,7 @@ TEST_F(GarbageVerificationTest, RaisedDelayCoversTheLocationsThatWereVerified) {
   Configure(/*enabled=*/true, /*delay_s=*/30);
   Create("/b/f", {2});
   test_.simulator().RunFor(32s);
-  EXPECT_THAT(DrainGarbage(), ElementsAre(3));
+  EXPECT_THAT(DrainGarbage(/*held_count=*/1), ElementsAre(3));
 }
 
 TEST_F(GarbageVerificationTest, OwnerThatMovesBetweenShardsIsNeverMissed) {
@@ -221,7 +221,7 @@ TEST_P(VerificationCrashTest, NextLeaderDeliversExactlyTheUnheldLocations) {
   test_.Wait(read);
   ASSERT_TRUE(test_.cluster().WaitUntilSettled());
   EXPECT_THAT(delivered_, testing::Each(testing::Ne(1)));
-  EXPECT_THAT(DrainGarbage(), ElementsAre(2, 3));
+  EXPECT_THAT(DrainGarbage(/*held_count=*/1), ElementsAre(2, 3));
   Delete("/b/f");
   EXPECT_THAT(DrainGarbage(), ElementsAre(1));
 }

@@ -74,7 +74,8 @@ class GarbageDeliveryChecker final : public Feature {
     for (const auto& [entry_id, entry] : before.entries) {
       const auto later = after.entries.find(entry_id);
       for (const ObjectId id : entry.objects) {
-        if (!store_->GetObject(id).was_shared ||
+        const ObjectStore::Object& object = store_->GetObject(id);
+        if ((!object.was_shared && !object.has_duplicate) ||
             (later != after.entries.end() && std::ranges::count(later->second.objects, id) > 0)) {
           continue;
         }
@@ -138,8 +139,8 @@ class GarbageDeliveryChecker final : public Feature {
 
   void RecordShardChange(const ShardView& before, const ShardView& after) {
     RecordSharedReleases(before, after);
-    if (!before.garbage.suspensions().empty() || before.voters != after.voters)
-      blocked_times_[after.id] = Now();
+    if (!before.garbage.suspensions().empty()) last_suspension_time_ = Now();
+    if (before.voters != after.voters) blocked_times_[after.id] = Now();
     if (HasDelayRestarted(before.garbage, after.garbage)) restart_times_[after.id] = Now();
     if (before.incarnation() == after.incarnation()) return;
     last_recovery_time_ = Now();
@@ -156,10 +157,14 @@ class GarbageDeliveryChecker final : public Feature {
     }
   }
 
-  // A shard's delivery waits for each voter, and for the end of each suspension.
+  // A shard's delivery waits for each voter, and for the end of the suspensions of all shards.
   bool MustDeliver(ShardId id, TimePoint start) {
     const ShardView& shard = world_.observer().shards().at(id);
-    return shard.garbage.suspensions().empty() && blocked_times_[id] < start &&
+    const auto is_suspended = [](const auto& item) {
+      return !item.second.garbage.suspensions().empty();
+    };
+    return std::ranges::none_of(world_.observer().shards(), is_suspended) &&
+           last_suspension_time_ < start && blocked_times_[id] < start &&
            std::ranges::all_of(shard.voters, [&](NodeId voter) {
              const std::optional<size_t> index = world_.cluster().FindIndex(voter);
              return index && world_.cluster().FindMember(*index) != nullptr;
@@ -194,6 +199,7 @@ class GarbageDeliveryChecker final : public Feature {
   std::map<ObjectId, TimePoint> removal_times_;
   std::map<ShardId, TimePoint> blocked_times_;
   std::map<ShardId, TimePoint> restart_times_;
+  TimePoint last_suspension_time_;
   TimePoint last_recovery_time_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/trash_path.h"
 #include "simulation/combinations/feature.h"
+#include "simulation/combinations/models/object_store.h"
 #include "simulation/combinations/models/recovery_log.h"
 
 namespace ridgeway::simulation {
@@ -14,6 +15,7 @@ class SharedObjectChecker final : public Feature {
   using Feature::Feature;
 
   void StartObserving() override {
+    store_ = &world_.GetModel<ObjectStore>();
     world_.GetModel<RecoveryLog>().recovery_completed.Subscribe(this,
                                                                 &SharedObjectChecker::CheckReport);
     world_.command_started.Subscribe(this, &SharedObjectChecker::RecordCommand);
@@ -38,8 +40,10 @@ class SharedObjectChecker final : public Feature {
   }
 
   void CheckSuspension(const ShardView& before, const ShardView& after) {
-    if (before.is_offline() && !after.is_offline() && after.garbage.settings().version() > 0)
+    if (before.is_offline() && !after.is_offline() && after.garbage.settings().version() > 0) {
       recovered_paths_ = world_.observer().FindSharedObjects();
+      online_time_ = Now();
+    }
     if (is_recovery_waiting_ && CanHaveGarbage(after) && after.garbage.suspensions().empty()) {
       world_.Fail("shard {} delivers garbage, although the recovery has found shared locations",
                   after.id);
@@ -48,7 +52,11 @@ class SharedObjectChecker final : public Feature {
 
   void CheckReport(const RecoveryRecord& recovery) {
     for (const auto& [object, paths] : world_.observer().FindSharedObjects()) {
-      if (!recovered_paths_.contains(object)) continue;
+      // A writer without a guard can add an owner after the recovery's search.
+      if (!recovered_paths_.contains(object) ||
+          store_->GetObject(object).unguarded_write_time > online_time_) {
+        continue;
+      }
       const bool has_moved = recovered_paths_[object] != paths;
       if (recovery.warnings.find(has_moved ? "location" : GetOriginalPath(paths.front())) !=
           std::string::npos)
@@ -59,6 +67,8 @@ class SharedObjectChecker final : public Feature {
     recovered_paths_.clear();
   }
 
+  ObjectStore* store_ = nullptr;
+  TimePoint online_time_;
   bool is_recovery_waiting_ = false;
   std::map<ObjectId, std::vector<std::string>> recovered_paths_;
 };

@@ -1,8 +1,12 @@
 #include "simulation/combinations/models/object_store.h"
 
+#include "base/coverage.h"
+#include "base/path.h"
+
 namespace ridgeway::simulation {
 
-ObjectStore::ObjectStore(World& world) : world_(world) {
+ObjectStore::ObjectStore(World& world)
+    : world_(world), settings_(world.GetModel<GarbageSettingsModel>()) {
   world.observer().shard_changed.Subscribe(this, &ObjectStore::UpdateOwners);
   world.clients().call_ended.Subscribe(this, &ObjectStore::FreeDeliveredObjects);
 }
@@ -33,18 +37,64 @@ bool ObjectStore::HasOtherMarkedFile(ObjectId object, EntryId copy_id, bool coun
            (counts_orphans ? std::ranges::count(item.second.objects, object) > 0
                            : IsOwner(item.first, item.second, object));
   };
+  return HasFile(is_owner);
+}
+
+bool ObjectStore::HasFile(
+    absl::FunctionRef<bool(const std::pair<const EntryId, EntryView>&)> is_match) const {
   for (const auto& [shard_id, shard] : world_.observer().shards()) {
-    if (std::ranges::any_of(shard.entries, is_owner)) return true;
+    if (std::ranges::any_of(shard.entries, is_match)) return true;
     for (const auto& [intent_id, intent] : shard.intents) {
-      if (std::ranges::any_of(intent.incoming_entries, is_owner)) return true;
+      if (std::ranges::any_of(intent.incoming_entries, is_match)) return true;
     }
   }
   return false;
 }
 
+// True if the object was queued less than one delay ago, and no collector can have read it.
+bool ObjectStore::IsWithinDelay(const Object& object) const {
+  constexpr Duration kMaxCallTime = 15s;
+  const auto is_recovered = [](const auto& item) { return item.second.incarnation() > 0; };
+  if (!object.loss_time || object.is_freed || object.has_orphaned_copy ||
+      std::ranges::any_of(world_.observer().shards(), is_recovered)) {
+    return false;
+  }
+  const auto settings = settings_.GetPossibilities(*object.loss_time - kMaxCallTime, world_.Now());
+  return !settings.may_be_disabled && world_.Now() < *object.loss_time + settings.min_delay;
+}
+
+void ObjectStore::RecordDuplicate(EntryId id, const EntryView& entry, ObjectId object_id) {
+  Object& object = objects_[object_id];
+  const bool is_unguarded =
+      GetBaseName(entry.path).starts_with(kDuplicatePrefix) &&
+      duplicate_names_.emplace(GetBaseName(entry.path), id).first->second == id;
+  if (!is_unguarded && object.owners.empty() && !object.has_orphaned_copy) return;
+  if (!object.has_duplicate) object.duplicate_time = world_.Now();
+  bool has_owner = false;
+  HasFile([&](const auto& item) {
+    if (item.first == id || !IsOwner(item.first, item.second, object_id)) return false;
+    object.has_duplicate |= !entry.is_shared || !item.second.is_shared;
+    has_owner = true;
+    return false;
+  });
+  object.has_duplicate |= is_unguarded;
+  if (is_unguarded) object.unguarded_write_time = world_.Now();
+  if (has_owner) return;
+  if (is_unguarded && IsWithinDelay(object)) {
+    RIDGEWAY_COVER("combination.object_reused_within_delay");
+  } else if (is_unguarded || (object.has_duplicate && object.has_orphaned_copy)) {
+    object.has_orphaned_copy = true;
+    orphaned_copies_.try_emplace(id, OrphanedCopy{world_.Now()})
+        .first->second.objects.insert(object_id);
+  }
+}
+
 void ObjectStore::RecordSharedFiles(const ShardView& after) {
   for (const auto& [id, entry] : after.entries) {
     const bool is_new = known_ids_.insert(id).second;
+    for (const ObjectId object : entry.objects) {
+      if (is_new) RecordDuplicate(id, entry, object);
+    }
     if (!entry.is_shared) continue;
     const bool is_staged = entry.path.find(kStagingComponent) != std::string::npos;
     for (const ObjectId object : entry.objects) {
@@ -75,6 +125,7 @@ void ObjectStore::UpdateOwners(const ShardView& before, const ShardView& after) 
   for (const ObjectId id : old_objects) {
     if (std::ranges::binary_search(new_objects, id)) continue;
     objects_[id].owners.erase(after.id);
+    objects_[id].loss_time = world_.Now();
     object_lost.Emit(id, before, after);
   }
   for (const ObjectId id : new_objects) {

@@ -3,12 +3,16 @@
 #include <map>
 #include <set>
 
+#include "simulation/combinations/models/garbage_settings.h"
 #include "simulation/combinations/world.h"
 
 namespace ridgeway::simulation {
 
 // Starts the name of a copy of shared files that is not published yet.
 inline constexpr std::string_view kStagingComponent = "/.ridgeway-clone-";
+
+// Starts the name of a file to which a writer gives the objects of another, without any guard.
+inline constexpr std::string_view kDuplicatePrefix = "duplicate-";
 
 // The storage servers: which shards have a file with each object, and whether a collector has freed
 // it.
@@ -21,10 +25,15 @@ class ObjectStore {
     bool is_freed = false;
     bool was_shared = false;
     bool has_orphaned_copy = false;
+    bool has_duplicate = false;          // A second file has got it, and not both were marked.
+    TimePoint duplicate_time;            // When that first happened.
+    std::optional<TimePoint> loss_time;  // When a shard last lost it.
+    TimePoint unguarded_write_time;      // When a file with kDuplicatePrefix last got it.
   };
 
   // A staged file that was created after all marked files had lost its `objects`, or a later marked
-  // copy of such a file. It does not count as their owner.
+  // copy of such a file. Also a duplicate outside the queue's guarantee, or a copy of one. It does
+  // not count as their owner.
   struct OrphanedCopy {
     TimePoint time;
     std::set<ObjectId> objects;
@@ -53,13 +62,18 @@ class ObjectStore {
   bool IsOwner(EntryId id, const EntryView& entry, ObjectId object) const;
   std::vector<ObjectId> ListServedObjects(const ShardView& shard) const;
   void RecordSharedFiles(const ShardView& after);
+  void RecordDuplicate(EntryId id, const EntryView& entry, ObjectId object);
+  bool IsWithinDelay(const Object& object) const;
+  bool HasFile(absl::FunctionRef<bool(const std::pair<const EntryId, EntryView>&)> is_match) const;
   bool HasOtherMarkedFile(ObjectId object, EntryId copy_id, bool counts_orphans) const;
   void UpdateOwners(const ShardView& before, const ShardView& after);
   void FreeDeliveredObjects(const CallRecord& call);
 
   World& world_;
+  const GarbageSettingsModel& settings_;
   std::map<ObjectId, Object> objects_;
   std::set<EntryId> known_ids_;
+  std::map<std::string, EntryId> duplicate_names_;  // A restored file has a name, but not its id.
   std::map<EntryId, OrphanedCopy> orphaned_copies_;
 };
 
