@@ -71,6 +71,16 @@ Result<std::string> ReadConfigString(const std::filesystem::path& file_path, std
   return table[key].value_or(std::string());
 }
 
+Result<std::vector<std::string>> ReadConfigStrings(const std::filesystem::path& file_path,
+                                                   std::string_view key) {
+  RIDGEWAY_ASSIGN_OR_RETURN(table, ParseTomlFile(file_path));
+  std::vector<std::string> strings;
+  if (const toml::array* array = table[key].as_array()) {
+    for (const toml::node& element : *array) strings.push_back(element.value_or(std::string()));
+  }
+  return strings;
+}
+
 Result<uint16_t> ReadConfigPort(const std::filesystem::path& file_path, std::string_view key) {
   RIDGEWAY_ASSIGN_OR_RETURN(table, ParseTomlFile(file_path));
   if (const std::optional<uint16_t> port = table[key].value<uint16_t>()) return *port;

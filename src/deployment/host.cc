@@ -6,8 +6,10 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "admin/output.h"
+#include "admin/parsing.h"
 #include "admin/wait.h"
 #include "base/check.h"
 #include "base/errors.h"
@@ -105,7 +107,7 @@ Status CheckSeedsHaveNoCluster(const std::vector<std::string>& seeds,
                                const std::string& credentials_file) {
   RIDGEWAY_ASSIGN_OR_RETURN(resolver, SeedResolver::Create(seeds));
   resolver->WaitForAllNames(/*timeout=*/30s);
-  if (credentials_file.empty() || FlattenSeeds(resolver->GetAddresses()).empty()) return Status();
+  if (FlattenSeeds(resolver->GetAddresses()).empty()) return Status();
   RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(credentials_file));
   RIDGEWAY_ASSIGN_OR_RETURN(context, TlsContext::Create(credentials));
   RIDGEWAY_ASSIGN_OR_RETURN(loop, LinuxEventLoop::Create());
@@ -129,19 +131,54 @@ Status CheckSeedsHaveNoCluster(const std::vector<std::string>& seeds,
                             result->unidentified_nodes.front().ToString()));
 }
 
+// What the host's nodes will run with.
+struct BootstrapSettings {
+  std::vector<std::string> seeds;
+  std::string credentials_file;
+  std::string advertise_host;
+  uint32_t base_port = 0;
+};
+
+// Node 1 is the one that is bootstrapped, and it keeps an existing node.toml despite `options`.
+Result<BootstrapSettings> GetBootstrapSettings(const NodeDirectory& first_node,
+                                               const HostOptions& options) {
+  if (!first_node.IsConfigured()) {
+    return BootstrapSettings{options.seeds, options.credentials_file,
+                             options.addresses.advertise_host, options.base_port};
+  }
+  const std::filesystem::path path = first_node.GetConfigPath();
+  RIDGEWAY_ASSIGN_OR_RETURN(seeds, ReadConfigStrings(path, "seeds"));
+  RIDGEWAY_ASSIGN_OR_RETURN(credentials_file, ReadConfigString(path, "credentials_file"));
+  RIDGEWAY_ASSIGN_OR_RETURN(advertise_address, ReadConfigString(path, "advertise_address"));
+  RIDGEWAY_ASSIGN_OR_RETURN(listen_address, ReadConfigString(path, "listen_address"));
+  const std::string& address = advertise_address.empty() ? listen_address : advertise_address;
+  const size_t separator_index = address.rfind(':');
+  const Result<uint32_t> port = ParseInteger<uint32_t>("port", address.substr(separator_index + 1));
+  return BootstrapSettings{seeds, path.parent_path() / credentials_file,
+                           address.substr(0, separator_index),
+                           port.ok() ? *port : kDefaultBasePort};
+}
+
 // Keeps a command that is run on every host, or again on a reinstalled one, from starting a second
 // cluster with the same credentials.
-Status CheckBootstrapIsFirst(const HostOptions& options, uint32_t node_count) {
-  if (options.seeds.empty()) return Status();
-  if (!IsLocalSeed(options.seeds[0], options.addresses.advertise_host, options.base_port,
-                   2 * node_count)) {
-    return MakeArgumentError(
-        "--bootstrap is only for the host of the first --seed, and {} is not a node of this host",
-        QuoteText(options.seeds[0]));
+Status CheckBootstrapIsFirst(const NodeSet& nodes, const HostOptions& options,
+                             uint32_t node_count) {
+  RIDGEWAY_ASSIGN_OR_RETURN(settings, GetBootstrapSettings(nodes.GetNode(1), options));
+  RIDGEWAY_RETURN_IF_ERROR(CheckSeedSyntax(options.seeds));
+  // The seeds of `options` name a cluster too, even if no node will store them.
+  for (const std::vector<std::string>& seeds : std::set{options.seeds, settings.seeds}) {
+    if (seeds.empty()) continue;
+    if (!IsLocalSeed(seeds[0], settings.advertise_host, settings.base_port, 2 * node_count)) {
+      return MakeArgumentError(
+          "--bootstrap is only for the host of the first --seed, and {} is not a node of this host",
+          QuoteText(seeds[0]));
+    }
+    // ConfigureNewNodes refuses a new node without credentials.
+    if (seeds.size() == 1 || settings.credentials_file.empty()) continue;
+    RIDGEWAY_RETURN_IF_ERROR(
+        CheckSeedsHaveNoCluster({seeds.begin() + 1, seeds.end()}, settings.credentials_file));
   }
-  if (options.seeds.size() == 1) return Status();
-  return CheckSeedsHaveNoCluster({options.seeds.begin() + 1, options.seeds.end()},
-                                 options.credentials_file);
+  return Status();
 }
 
 Status CheckListening(const NodeSet& nodes) {
@@ -181,9 +218,8 @@ Result<NodeSet> ConfigureHost(const HostOptions& options) {
   const uint32_t node_count =
       options.node_count.value_or(existing_count == 0 ? GetDefaultNodeCount(options) : 0);
   if (options.bootstrap && !nodes.IsBootstrapped()) {
-    RIDGEWAY_RETURN_IF_ERROR(CheckSeedSyntax(options.seeds));
     RIDGEWAY_RETURN_IF_ERROR(
-        CheckBootstrapIsFirst(options, std::max<size_t>(node_count, existing_count)));
+        CheckBootstrapIsFirst(nodes, options, std::max<size_t>(node_count, existing_count)));
   }
   RIDGEWAY_RETURN_IF_ERROR(ConfigureNewNodes(nodes, options, node_count));
   if (options.bootstrap) {

@@ -27,6 +27,12 @@ namespace fs = std::filesystem;
 NodeDirectory::NodeDirectory(const fs::path& parent_path, uint32_t number)
     : path_(parent_path / fmt::format("node-{}", number)), number_(number) {}
 
+fs::path NodeDirectory::GetDataPath() const {
+  const Result<std::string> configured_path = ReadConfigString(GetConfigPath(), "data_directory");
+  const bool is_set = configured_path.ok() && !configured_path->empty();
+  return (path_ / (is_set ? *configured_path : "data")).lexically_normal();
+}
+
 bool NodeDirectory::IsConfigured() const { return fs::exists(GetConfigPath()); }
 
 bool NodeDirectory::HasData() const {
@@ -95,8 +101,7 @@ Status NodeDirectory::CheckPorts() const {
 
 Status NodeDirectory::CheckStopped() const {
   WaitForKilledProcess();
-  const Result<std::string> configured_path = ReadConfigString(GetConfigPath(), "data_directory");
-  const fs::path data_path = configured_path.ok() ? path_ / *configured_path : GetDataPath();
+  const fs::path data_path = GetDataPath();
   const Descriptor directory(open(data_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory.IsOpen()) {
     return errno == ENOENT ? Status() : MakeFileError("open", data_path.native(), errno);

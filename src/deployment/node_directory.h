@@ -27,7 +27,9 @@ class NodeDirectory {
   uint32_t number() const { return number_; }
   std::filesystem::path GetConfigPath() const { return path_ / "node.toml"; }
   std::filesystem::path GetLogPath() const { return path_ / "ridgewayd.log"; }
-  std::filesystem::path GetDataPath() const { return path_ / "data"; }
+
+  // Returns `data_directory` of node.toml, or node-N/data if that file has none or is unreadable.
+  std::filesystem::path GetDataPath() const;
 
   bool IsConfigured() const;
   bool HasData() const;

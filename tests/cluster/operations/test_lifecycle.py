@@ -210,3 +210,18 @@ def test_invalid_node_configuration_ends_with_the_status_that_prevents_restarts(
     (tmp_path / "node.toml").write_text("unknown_key = 1\n")
     result = run_program("ridgewayd", "--config", tmp_path / "node.toml", expected_status=2)
     assert "unknown_key" in result.stderr
+
+
+@pytest.mark.parametrize("command", ["configure", "start"])
+def test_bootstrap_checks_the_seeds_of_a_configured_host(cluster, create_cluster, command):
+    for is_first_seed, cause in ((False, "first --seed"), (True, "already belongs to a cluster")):
+        host = create_cluster(node_count=1, start=False)
+        ports = [host.base_port, cluster.base_port][::1 if is_first_seed else -1]
+        host.run("host", "configure", "--directory", host.directory, "--nodes", 1, "--base-port",
+                 host.base_port, "--listen-host", "127.0.0.1",
+                 "--credentials", cluster.directory / "credentials" / "node.pem",
+                 *(f"--seed=127.0.0.1:{port}" for port in ports))
+        result = host.run("host", command, "--directory", host.directory, "--bootstrap",
+                          expected_status=1)
+        assert cause in result.stderr
+        assert not (host.get_node_directory(1) / "data").exists()

@@ -135,3 +135,17 @@ def test_client_with_an_intact_seed_avoids_a_fork_that_is_still_a_voter(create_c
     with run_fork(cluster, tmp_path, is_voter=True) as (_, seed_arguments):
         assert_new_clients_reach_intact_side(cluster, seed_arguments[2], monkeypatch,
                                              client_count=100)
+
+
+def test_copy_is_accepted_in_the_configured_data_directory(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    entry = cluster.run_json("create", "/file")
+    cluster.stop()
+    node_directory = cluster.get_node_directory(1)
+    shutil.copytree(node_directory / "data", tmp_path / "data")
+    shutil.rmtree(node_directory / "data")
+    config_path = node_directory / "node.toml"
+    config_path.write_text(re.sub("data_directory = .*", f'data_directory = "{tmp_path}/data"',
+                                  config_path.read_text()))
+    cluster.start("--accept-copy")
+    assert cluster.run_json("lookup", "/file")["id"] == entry["id"]
