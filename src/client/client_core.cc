@@ -4,6 +4,7 @@
 
 #include "base/path.h"
 #include "client/client_factory.h"
+#include "protocol/clone_staging.h"
 
 namespace ridgeway {
 namespace {
@@ -97,7 +98,8 @@ ClientCore::ClientCore(std::shared_ptr<CallScheduler> scheduler,
 
 Result<Call*> ClientCore::CreateCall(Operation operation, std::string_view path) {
   PrefetchState();
-  if (path.size() <= max_path_bytes_ && IsCanonicalPath(path)) {
+  if (path.size() <= max_path_bytes_ + GetCloneStagingAllowance(operation, path) &&
+      IsCanonicalPath(path)) {
     return CreateUncheckedCall(operation, path);
   }
   const Result<std::string> canonical_path = NormalizePath(path);

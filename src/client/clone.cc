@@ -10,12 +10,11 @@
 #include "base/path.h"
 #include "client/calls/batch.h"
 #include "client/client_core.h"
+#include "protocol/clone_staging.h"
 
 // See "Clones and the sweep" in docs/transactions.md.
 namespace ridgeway {
 namespace {
-
-constexpr std::string_view kStagingPrefix = ".ridgeway-clone-";
 
 // A chunk costs one commit for each depth of its directories, so it is large.
 constexpr size_t kChunkEntryCount = 16 << 10;
@@ -128,7 +127,7 @@ class TreeCloner : public std::enable_shared_from_this<TreeCloner> {
     if (entry.ok()) return Fail(Status(ErrorCode::kExists, "the destination exists"));
     if (entry.code() != ErrorCode::kNotFound) return Fail(entry.status());
     const std::string prefix =
-        fmt::format("{}{:08x}-", kStagingPrefix,
+        fmt::format("{}{:08x}-", kCloneStagingPrefix,
                     HashName(/*seed=*/0, std::string(GetBaseName(destination_)) + "/"));
     staging_ = JoinPath(GetParentPath(destination_),
                         fmt::format("{}{:016x}", prefix, client_.core().loop().GenerateRandom()));

@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/path.h"
 #include "namespace/trash.h"
+#include "protocol/clone_staging.h"
 #include "shard/trash/trash_requests.h"
 
 namespace ridgeway {
@@ -28,14 +29,15 @@ Status CheckPath(const Principal& principal, std::string_view path, size_t max_b
                             QuoteText(principal.name), access == Access::kRead ? "read" : "write"));
 }
 
-size_t GetMaxPathBytes(Role role, Operation operation) {
+size_t GetMaxPathBytes(Role role, Operation operation, std::string_view path) {
   const bool is_scan = operation == Operation::kList || operation == Operation::kWalk;
   // A batch has the node role. Its relay has checked the role of each client.
   const bool may_be_restore =
       role != Role::kClient && (operation == Operation::kCreate || operation == Operation::kMkdir ||
                                 operation == Operation::kLookup ||
                                 operation == Operation::kUpdate || operation == Operation::kSeal);
-  return is_scan || may_be_restore ? kMaxScanPathBytes : kMaxPathBytes;
+  return is_scan || may_be_restore ? kMaxScanPathBytes
+                                   : kMaxPathBytes + GetCloneStagingAllowance(operation, path);
 }
 
 uint32_t GetPermittedExtensions(Operation operation) {
@@ -133,8 +135,9 @@ Status CheckRequest(const Principal& principal, const Request& request) {
                              : Access::kRead;
   bool names_trash = IsTrashPath(request.path);
   if (names_trash && IsTrashListing(request)) access.reset();  // The grants filter its result.
-  Status status = CheckPath(principal, request.path,
-                            GetMaxPathBytes(principal.role, request.operation), access);
+  Status status =
+      CheckPath(principal, request.path,
+                GetMaxPathBytes(principal.role, request.operation, request.path), access);
   if (status.ok() && request.operation == Operation::kRename) {
     status = CheckPath(principal, request.destination, kMaxPathBytes, access);
     names_trash |= IsTrashPath(request.destination);

@@ -268,3 +268,18 @@ def test_example_of_two_versions(cluster, tmp_path):
     assert lines[0].startswith("/data/v1: ") and "+ 1.00" not in lines[0]
     assert lines[1:] == ["freed 1 objects", "/data/v2: y = 3.00x + 1.00 from 1600 rows"]
     assert sum(path.is_file() for path in tmp_path.rglob("*")) == 8
+
+
+def test_clone_of_paths_at_the_length_limit(cluster, tmp_path):
+    with ridgeway.Client(cluster.issue_config(tmp_path, "team", "--write", "/")) as team_client:
+        parent = "/s" + 16 * ("/" + 250 * "d")
+        name_bytes = 4096 - len(parent) - 1
+        team_client.mkdir(f"{parent}/{name_bytes * 'd'}", parents=True)
+        team_client.create(f"{parent}/{name_bytes * 'f'}", size=7)
+        team_client.seal_tree("/s")
+        team_client.clone_tree("/s", "/c")
+        assert team_client.lookup(f"/c{parent[2:]}/{name_bytes * 'f'}").size == 7
+        assert team_client.lookup(f"/c{parent[2:]}/{name_bytes * 'd'}")
+        with pytest.raises(OSError) as raised:
+            team_client.create(f"/c{parent[2:]}/{name_bytes * 'f'}f")
+        assert raised.value.errno == errno.ENAMETOOLONG
