@@ -134,9 +134,12 @@ Status RecordRestoreEvent(Session& session, std::string_view file_path, const Re
   return session.SendRequest(request).status();
 }
 
+// With --keep-going, the first entry that fails sets `skipped_entry_status`, unless that is an
+// error.
 Status CreateEntries(Session& session, const BackupReader& backup, const RestoreScope& scope,
                      TrashStaging& trash, RestoredLocations& locations,
-                     const RestoreRequest& request, RestoreGuard& guard) {
+                     const RestoreRequest& request, RestoreGuard& guard,
+                     Status& skipped_entry_status) {
   ImportOptions options = request.import;
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
@@ -150,7 +153,6 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
     if (code == ErrorCode::kOutcomeUnknown) guard.RecordUnknownOutcome();
     if (!exists) trash.AddMissingFile(record.path);
   };
-  Status skipped_entry_status;         // With --keep-going.
   std::vector<pb::Quota> root_quotas;  // Set last, since it would count the staged trash.
   std::vector<std::string> sealed_paths;
   const auto import_scope = [&](const RestoreScope& partial_scope) -> Status {
@@ -189,8 +191,7 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
   RIDGEWAY_RETURN_IF_ERROR(trash_status);
   RIDGEWAY_RETURN_IF_ERROR(RestoreQuotas(session, root_quotas));
   const bool is_complete = skipped_entry_status.ok() && has_all_shards;
-  RIDGEWAY_RETURN_IF_ERROR(RestoreSeals(session, sealed_paths, is_complete));
-  return skipped_entry_status;
+  return RestoreSeals(session, sealed_paths, is_complete);
 }
 
 // What a restore knows of the owners of its locations before its first create.
@@ -258,8 +259,14 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
     return MakeArgumentError(
         "--step needs a new cluster, whose garbage queue is off; its last step enables that");
   }
-  if (has_steps)
-    RIDGEWAY_RETURN_IF_ERROR(CheckEarlierSteps(*client, backup.parts()->backup_id(), step));
+  Status skipped_entry_status;
+  if (has_steps) {
+    RIDGEWAY_ASSIGN_OR_RETURN(
+        has_partial_step,
+        CheckEarlierSteps(*client, backup.parts()->backup_id(), step, request.import.keep_going));
+    if (has_partial_step)
+      skipped_entry_status = Status(ErrorCode::kNotFound, "an earlier step has skipped entries");
+  }
   // A list of the restored locations would take memory for each, and find nothing in a new cluster.
   const bool is_new_cluster = has_steps || (is_whole_backup && !is_same_cluster && !request.merge &&
                                             scope.completed_trees.empty() && !guard.has_backlog());
@@ -277,7 +284,8 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
     if (completes_cluster) RIDGEWAY_RETURN_IF_ERROR(guard.RestoreSettings());
     TrashStaging trash(scope.trash_staging_path, source.GetStagedTrees(), source.skipped_trees());
     return AddContext("the restore is incomplete",
-                      CreateEntries(session, backup, scope, trash, locations, request, guard));
+                      CreateEntries(session, backup, scope, trash, locations, request, guard,
+                                    skipped_entry_status));
   };
   std::string restore_name = scope.path;
   if (scope.destination != scope.path) restore_name += '\0' + scope.destination;
@@ -291,9 +299,12 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
   RIDGEWAY_RETURN_IF_ERROR(guard.RunUnderSuspension(
       restore_name, comparison.expects_sharing, restored,
       [&](const Location& location) { return locations.IsCreated(location); }, restore_entries));
-  if (completes_cluster && !is_same_cluster)
+  if (completes_cluster && !is_same_cluster && skipped_entry_status.ok())
     RIDGEWAY_RETURN_IF_ERROR(CompleteRestore(session, metadata));
-  if (has_steps) RIDGEWAY_RETURN_IF_ERROR(RecordStep(*client, backup.parts()->backup_id(), step));
+  if (has_steps)
+    RIDGEWAY_RETURN_IF_ERROR(
+        RecordStep(*client, backup.parts()->backup_id(), step, !skipped_entry_status.ok()));
+  RIDGEWAY_RETURN_IF_ERROR(AddContext("the restore is incomplete", skipped_entry_status));
   return comparison.verified.counts;
 }
 

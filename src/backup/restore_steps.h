@@ -25,9 +25,13 @@ struct RestoreStep {
   BackupSelection GetSelection() const;
 };
 
-// Fails unless the steps before `step` are complete.
-Status CheckEarlierSteps(Client& client, uint32_t backup_id, const RestoreStep& step);
+// Fails unless the steps before `step` have ended. Returns true if `step` is the last, and an
+// earlier one has skipped entries. That fails too, unless `keep_going`.
+Result<bool> CheckEarlierSteps(Client& client, uint32_t backup_id, const RestoreStep& step,
+                               bool keep_going);
 
-Status RecordStep(Client& client, uint32_t backup_id, const RestoreStep& step);
+// A later run of a step that `has_skipped_entries` can replace this record.
+Status RecordStep(Client& client, uint32_t backup_id, const RestoreStep& step,
+                  bool has_skipped_entries);
 
 }  // namespace ridgeway

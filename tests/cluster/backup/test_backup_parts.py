@@ -140,3 +140,20 @@ def test_commands_of_the_manual(create_cluster):
     run_shell(Page("docs/backup-parts.md").get_code("sh"), source,
               {"new-cluster.toml": str(target.config_path)})
     assert describe_cluster(target) == describe_cluster(source)
+
+
+def test_restore_in_steps_finishes_without_skipped_entries(create_cluster, tmp_path):
+    source, backup = create_source(create_cluster, file_count=10), tmp_path / "backup"
+    source.run("backup", "--parts", backup)
+    target = create_cluster(node_count=1)
+    target.run("restore", backup, "--step", "prepare")
+    target.run("create", "/team/wide/3", "--size", 123)
+    target.run("restore", backup, "--step", "0/1", "--keep-going", expected_status=1)
+    error = target.run("restore", backup, "--step", "finish", expected_status=1).stderr
+    assert "0/1" in error and "--keep-going" in error
+    error = target.run("restore", backup, "--step", "finish", "--keep-going",
+                       expected_status=1).stderr
+    assert "incomplete" in error and "not sealed" in error
+    assert target.run_json("quota", "get", "/team")["entry_limit"] == 10
+    assert target.run_json("garbage", "status")["enabled"]
+    assert target.run_json("lookup", "/team/wide/3")["size"] == 123
