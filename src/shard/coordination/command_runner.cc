@@ -41,9 +41,44 @@ raft::ProposalPriority GetPriority(const pb::ShardCommand& command) {
 }  // namespace
 
 void CommandRunner::Run(const pb::ShardCommand& command, ShardReplyCallback done) {
+  // Waiting could deadlock: a handover may wait for this transaction's lock on its destination.
+  if (const pb::SubtreeIntent& subtree = command.prepare().subtree();
+      subtree.action() == pb::SubtreeIntent::CHANGE && done &&
+      conflicts_.AreUpdatesPaused(subtree.prefix())) {
+    return context_.loop.Defer(guard_.Wrap([done = std::move(done)]() mutable {
+      done(CommandResult::FromOutcome(pb::ShardReply::CONFLICT).reply);
+    }));
+  }
+  PauseUpdatesForHandover(command, done);
   const std::string entry = EncodeCommandEntry(command);
   Propose(entry, {entry.size(), GetPriority(command),
                   context_.loop.Now() + GetMaxWaitTime(context_), std::move(done)});
+}
+
+// The pause lasts from the proposal of a hold to that of the decision, so the log has no update
+// between them. The export of a small partition begins with its hold. The merges that follow
+// renames are too frequent to pause anything.
+void CommandRunner::PauseUpdatesForHandover(const pb::ShardCommand& command,
+                                            ShardReplyCallback& done) {
+  const ShardState& state = context_.state;
+  const pb::MigrateRequest& begin = command.begin_export();
+  const Partition* partition =
+      command.has_begin_export()
+          ? state.name_space.partitions().FindByDirectory(begin.directory_id(), begin.first_hash())
+      : command.has_hold_export() ? state.FindExportedPartition(command.hold_export())
+      : command.has_decide()      ? state.FindExportedPartition(command.decide().number())
+                                  : nullptr;
+  if (partition == nullptr || partition->created_by_rename) return;
+  const uint64_t pause_id = partition->directory_id ^ partition->range.first;
+  if (command.has_decide()) return conflicts_.ResumeUpdates(pause_id);
+  conflicts_.PauseUpdates(partition->prefix, pause_id);
+  if (!command.has_begin_export()) return;
+  done = [this, pause_id, done = std::move(done)](const pb::ShardReply& reply) mutable {
+    const Partition* exported =
+        reply.id() == 0 ? nullptr : context_.state.FindExportedPartition(reply.id());
+    if (exported == nullptr || !exported->outgoing.held) conflicts_.ResumeUpdates(pause_id);
+    if (done) done(reply);
+  };
 }
 
 void CommandRunner::RaiseFeatureVersion(uint32_t version) {

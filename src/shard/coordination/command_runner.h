@@ -29,6 +29,8 @@ class CommandRunner {
   // `callback` proposes the writes that stopped waiting before a command did, so they stay ahead.
   void SetRetryCallback(Task callback) { before_retry_ = std::move(callback); }
 
+  ConflictQueue& conflicts() { return conflicts_; }
+
   // The time from proposal to apply of the last command.
   Duration commit_latency() const { return commit_latency_; }
 
@@ -41,6 +43,7 @@ class CommandRunner {
     TimePoint proposal_time;
   };
 
+  void PauseUpdatesForHandover(const pb::ShardCommand& command, ShardReplyCallback& done);
   void Propose(std::string_view entry, Proposal proposal);
 
   const ShardContext& context_;

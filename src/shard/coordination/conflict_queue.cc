@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kMaxWaiterCount = 32768;
 constexpr size_t kMaxBarrierCount = 64;
+constexpr Duration kMaxUpdatePause = 500ms;
 constexpr Duration kPollInterval = 10ms;
 // A poll visits every waiter, so one for each released lock would be quadratic in a burst. Above
 // this length, a poll is followed by a pause of several times its cost.
@@ -50,6 +51,24 @@ void ConflictQueue::WaitForBarrier(std::string_view path, TimePoint deadline, Ca
   Add({std::nullopt, std::string(path), deadline, std::move(resume)});
 }
 
+void ConflictQueue::PauseUpdates(std::string_view path, uint64_t pause_id) {
+  const TimePoint now = context_.loop.Now();
+  std::erase_if(update_pauses_,
+                [&](const UpdatePause& pause) { return pause.id == pause_id || now >= pause.end; });
+  if (update_pauses_.size() < kMaxBarrierCount)
+    update_pauses_.push_back({pause_id, std::string(path), now + kMaxUpdatePause});
+}
+
+void ConflictQueue::ResumeUpdates(uint64_t pause_id) {
+  std::erase_if(update_pauses_, [&](const UpdatePause& pause) { return pause.id == pause_id; });
+}
+
+bool ConflictQueue::AreUpdatesPaused(std::string_view path) const {
+  return std::ranges::any_of(update_pauses_, [&](const UpdatePause& pause) {
+    return context_.loop.Now() < pause.end && HasPathPrefix(pause.path, path);
+  });
+}
+
 void ConflictQueue::OnLocksReleased() {
   const Duration delay = next_long_poll_time_ - context_.loop.Now();
   if (waiters_.size() <= kMaxShortQueueLength || delay <= 0ns) return Poll();
@@ -63,7 +82,8 @@ void ConflictQueue::Poll() {
   std::vector<std::pair<Callback, bool>> resumed;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     const bool is_ready = waiter->conflict ? HasEnded(context_.state, *waiter->conflict)
-                                           : !IsBlocked(waiter->blocked_path);
+                                           : !IsBlocked(waiter->blocked_path) &&
+                                                 !AreUpdatesPaused(waiter->blocked_path);
     if (!is_ready && now < waiter->deadline) {
       ++waiter;
       continue;

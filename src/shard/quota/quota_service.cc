@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kTickInterval = 250ms;
 constexpr Duration kForwardTimeout = 4s;
+constexpr Duration kMaxLockWaitTime = 150ms;
 
 pb::ShardReply IssueStamp(const ShardState& state, const pb::QuotaRequest& request,
                           const Resolution& directory) {
@@ -78,8 +79,9 @@ void QuotaService::HandleCall(const pb::ShardRequest& request, ShardReplyCallbac
         // Without a reply, the caller looks for the leader again.
         if (!is_confirmed) return;
         if (request.has_admin()) return respond(ListQuotas(request.admin().list_quotas_after()));
-        request.has_quota_poll() ? ServePoll(request.quota_poll(), std::move(respond))
-                                 : ServeRequest(request, std::move(respond));
+        request.has_quota_poll()
+            ? ServePoll(request.quota_poll(), std::move(respond))
+            : ServeRequest(request, context_.loop.Now() + kMaxLockWaitTime, std::move(respond));
       }));
 }
 
@@ -141,13 +143,20 @@ void QuotaService::ServePoll(const pb::QuotaPoll& poll, ShardReplyCallback respo
   });
 }
 
-void QuotaService::ServeRequest(const pb::ShardRequest& request, ShardReplyCallback respond) {
+void QuotaService::ServeRequest(const pb::ShardRequest& request, TimePoint deadline,
+                                ShardReplyCallback respond) {
   const pb::QuotaRequest& quota = request.routed_quota();
   if (quota.stamp().sequence() != 0) return ChangeLimits(quota, std::move(respond));
+  if (quota.has_stamp()) commands_.conflicts().PauseUpdates(quota.path(), quota.stamp().id());
   const Namespace& name_space = context_.state.name_space;
   const RouteKey key{quota.path(), 0};
   if (auto conflict = FindLockConflict(context_.state, quota.path(), LockScope::kPath)) {
-    return respond(CommandResult::FromConflict(*std::move(conflict)).reply);
+    auto resume = [this, request, deadline, refusal = CommandResult::FromConflict(*conflict).reply,
+                   respond = std::move(respond)](bool timed_out) mutable {
+      timed_out ? respond(refusal) : ServeRequest(request, deadline, std::move(respond));
+    };
+    return commands_.conflicts().Wait(*std::move(conflict), deadline,
+                                      guard_.Wrap(std::move(resume)));
   }
   const Resolution directory = name_space.Resolve(key);
   if (!directory.owned()) {
@@ -182,8 +191,9 @@ void QuotaService::ServeRequest(const pb::ShardRequest& request, ShardReplyCallb
 void QuotaService::ChangeLimits(const pb::QuotaRequest& quota, ShardReplyCallback respond) {
   pb::ShardCommand command;
   *command.mutable_quota()->mutable_request() = quota;
-  commands_.Run(command, [this, path = quota.path(),
+  commands_.Run(command, [this, path = quota.path(), stamp_id = quota.stamp().id(),
                           respond = std::move(respond)](const pb::ShardReply& reply) mutable {
+    commands_.conflicts().ResumeUpdates(stamp_id);
     reply.outcome() == pb::ShardReply::OK && !reply.has_stamp()
         ? ReadQuota(path, std::move(respond))
         : respond(reply);

@@ -41,7 +41,9 @@ class QuotaService {
   pb::ShardReply ListQuotas(const std::string& previous_path) const;
   void ForwardRequest(const pb::QuotaRequest& request, ShardReplyCallback respond);
   void ServePoll(const pb::QuotaPoll& poll, ShardReplyCallback respond);
-  void ServeRequest(const pb::ShardRequest& request, ShardReplyCallback respond);
+  // Waits until `deadline` for a lock on the path.
+  void ServeRequest(const pb::ShardRequest& request, TimePoint deadline,
+                    ShardReplyCallback respond);
   void ChangeLimits(const pb::QuotaRequest& quota, ShardReplyCallback respond);
   void ReadQuota(const std::string& path, ShardReplyCallback respond);
   const Partition* FindQuotaPartition(std::string_view path) const;

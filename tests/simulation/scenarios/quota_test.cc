@@ -33,6 +33,14 @@ void CreateAndDelete(AsyncClient& client, const std::string& path, const std::st
   });
 }
 
+void UpdateModeUntilStopped(AsyncClient& client, const std::string& path, const bool& is_stopped,
+                            const std::function<void(ErrorCode)>& done) {
+  client.Update(path, {.attributes = {.mode = 0755}}, [=, &client, &is_stopped](const auto& entry) {
+    if (!entry.ok() || is_stopped) return done(entry.code());
+    UpdateModeUntilStopped(client, path, is_stopped, done);
+  });
+}
+
 class QuotaTest : public testing::Test {
  protected:
   // /team has 4 entries, on the shards 1 to 3.
@@ -521,6 +529,28 @@ TEST_F(QuotaTest, DeleteEndsTheRestrictionDuringRenamesOfSplitDirectories) {
   }
   is_stopped = true;
   for (const Future& renamer : renamers) EXPECT_EQ(test_.Wait(renamer), kOk);
+}
+
+TEST_F(QuotaTest, IsEnforcedDuringUpdatesOfItsSplitDirectory) {
+  test_.Split("/team", 3);
+  ASSERT_EQ(SetQuota("/team", {.size_bytes = 5000}), kOk);
+  bool is_stopped = false;
+  std::vector<Future> updaters(8);
+  for (Future& updater : updaters) {
+    updater = test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
+      UpdateModeUntilStopped(client, "/team", is_stopped, done);
+    });
+  }
+  for (int round = 0; round < 4 && !HasFailure(); ++round) {
+    EXPECT_EQ(Create("/team/b/c/large", 5000), kOk);
+    WaitForEnforcement();
+    EXPECT_EQ(Create("/team/a/small", 1), kQuotaExceeded);
+    EXPECT_EQ(test_.Wait(test_.StartDelete("/team/b/c/large")), kOk);
+    WaitForEnforcement();
+    EXPECT_EQ(Create(fmt::format("/team/a/{}", round), 1), kOk);
+  }
+  is_stopped = true;
+  for (const Future& updater : updaters) EXPECT_EQ(test_.Wait(updater), kOk);
 }
 
 TEST_F(QuotaTest, ExactUsageIsCorrectDuringRenamesOnASlowNetwork) {
