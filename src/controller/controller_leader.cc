@@ -159,6 +159,7 @@ ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group
       reconciliation_timer_(context.loop) {
   if (state.map().version() == 0) InitializeMap();
   SkipIdsOfLegacyRecovery(group.GetTerm(), editor_);
+  HoldUpgradeAfterRecovery(state.events(), editor_);
   for (const pb::Event& event : state.events()) AddEventId(event.id());
   RunPeriodicWork();
 }

@@ -7,12 +7,26 @@
 namespace ridgeway {
 namespace {
 
+constexpr char kRecoveryHoldReason[] = "the controller is recovered during an upgrade";
+
 // Returns 0 if there is none. Above version 5, a marker can only come from a delayed request.
 uint64_t FindLastMarker(const pb::ClusterSettings& settings) {
   if (settings.feature_version() > kOldestFeatureVersion) return 0;
   const auto& serials = settings.prepared_revocations();
   const auto marker = std::find_if(serials.rbegin(), serials.rend(), UpgradeHoldMarker::IsMarker);
   return marker == serials.rend() ? 0 : *marker;
+}
+
+void StoreUpgradeHold(bool is_held, std::string reason, MapEditor& editor) {
+  pb::ClusterSettings settings = editor.map().settings();
+  settings.set_is_upgrade_held(is_held);
+  // The marker stays in its list, because a delayed copy of its request would add it again.
+  settings.set_superseded_hold_marker(FindLastMarker(settings));
+  editor.PutSettings(std::move(settings));
+  editor.RecordEvent("feature_version",
+                     fmt::format("{} at {}", is_held ? "held" : "no longer held",
+                                 editor.map().GetFeatureVersion()),
+                     std::move(reason));
 }
 
 }  // namespace
@@ -25,17 +39,23 @@ bool IsUpgradeHeld(const pb::ClusterSettings& settings) {
 }
 
 void SetUpgradeHold(bool is_held, MapEditor& editor) {
-  pb::ClusterSettings settings = editor.map().settings();
-  if (IsUpgradeHeld(settings) == is_held) return;
-  settings.set_is_upgrade_held(is_held);
-  // The marker stays in its list, because a delayed copy of its request would add it again.
-  settings.set_superseded_hold_marker(FindLastMarker(settings));
-  editor.PutSettings(std::move(settings));
-  editor.RecordEvent("feature_version",
-                     fmt::format("{} at {}", is_held ? "held" : "no longer held",
-                                 editor.map().GetFeatureVersion()),
-                     "requested by an administrator");
+  if (IsUpgradeHeld(editor.map().settings()) == is_held) return;
+  StoreUpgradeHold(is_held, "requested by an administrator", editor);
   RaiseFeatureVersion(editor);
+}
+
+pb::Event MakeRecoveryHoldEvent(int64_t wall_time_us) {
+  pb::Event event;
+  event.set_wall_time_us(wall_time_us);
+  event.set_kind("feature_version");
+  event.set_description("a hold may have been lost");
+  event.set_reason(kRecoveryHoldReason);
+  return event;
+}
+
+void HoldUpgradeAfterRecovery(const std::deque<pb::Event>& events, MapEditor& editor) {
+  if (!events.empty() && events.back().reason() == kRecoveryHoldReason)
+    StoreUpgradeHold(/*is_held=*/true, "a raised version cannot be lowered again", editor);
 }
 
 void RaiseFeatureVersion(MapEditor& editor) {

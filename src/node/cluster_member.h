@@ -125,7 +125,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   ReportCollector collector_;
   GroupReformer group_reformer_{id(),
                                 {runtime_.loop, clock_, copy_.map(), relay_, writer_, replicas_,
-                                 messenger_, seeds_, reporter_}};
+                                 messenger_, seeds_, reporter_, options_.feature_versions.newest}};
   ControlService control_service_;
   RouteCollector route_collector_{runtime_.loop, copy_};
   HotReads hot_reads_{runtime_.loop,

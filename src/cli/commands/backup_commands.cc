@@ -9,6 +9,7 @@
 #include "admin/output.h"
 #include "admin/progress_bar.h"
 #include "admin/revocation_check.h"
+#include "admin/running_majority.h"
 #include "admin/wait.h"
 #include "backup/backup_directory.h"
 #include "backup/backup_quotas.h"
@@ -120,10 +121,26 @@ Status CheckNoShardIsDropped(const std::string& file_path, const pb::BackupMetad
                             fmt::join(metadata.skipped_shards(), ", "), QuoteText(file_path)));
 }
 
+// Only the loss of every shard's majority is final; an election is no reason to give up.
+Status CheckAnyShardCanServe(Session& session) {
+  const auto can_serve = [&] {
+    const Result<pb::StatusReply> status = session.GetClusterStatus();
+    return !status.ok() || status->shards().empty() ||
+           std::ranges::any_of(status->shards(), [&](const pb::GroupStatus& shard) {
+             return shard.leader() != kNoNode || HasRunningMajority(*status, shard);
+           });
+  };
+  if (WaitUntil(can_serve, /*timeout=*/2s)) return Status();
+  return Status(ErrorCode::kUnavailable,
+                "no shard has a running majority, so there is nothing to back up; start the nodes "
+                "that are down, or run 'ridgeway admin recover-shard' without a backup");
+}
+
 // Begins the cut, and gives `writer` the metadata and the quotas.
 Result<std::unique_ptr<ClusterCut>> BeginBackup(Session& session, const BackupArguments& arguments,
                                                 BackupWriter& writer,
                                                 pb::BackupMetadata& metadata) {
+  if (arguments.skips_unavailable) RIDGEWAY_RETURN_IF_ERROR(CheckAnyShardCanServe(session));
   // Without the controller, this takes longer than an unused cut stays pinned.
   RIDGEWAY_ASSIGN_OR_RETURN(security, FetchNewestSecurityState(session));
   pb::GarbagePositions garbage_positions;

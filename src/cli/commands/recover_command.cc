@@ -4,13 +4,13 @@
 #include "admin/output.h"
 #include "admin/parsing.h"
 #include "admin/remote_cluster.h"
+#include "admin/running_majority.h"
 #include "base/check.h"
 #include "base/errors.h"
 #include "cli/commands/check_command.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/lost_seals.h"
 #include "cli/commands/recovery_report.h"
-#include "controller/reported_quorum.h"
 #include "raft/incarnation.h"
 #include "recovery/feed_epochs.h"
 #include "recovery/reconciliation.h"
@@ -28,17 +28,11 @@ struct RecoverArguments {
   bool accepts_freed_data = false;
 };
 
-bool HasRunningMajority(const pb::StatusReply& status, const pb::GroupStatus& group) {
-  return HasReportedQuorum(group.replicas(), group.replacement(), [&](NodeId voter) {
-    const auto node = std::ranges::find(status.nodes(), voter, &pb::NodeStatus::id);
-    return node != status.nodes().end() && node->state() != pb::NODE_STATE_DOWN;
-  });
-}
-
 // Fails with unavailable while a shard that has a majority elects its leader.
 Status ListUnavailableShards(RemoteCluster& cluster, const std::set<GroupId>& reformed_groups,
                              RecoveryResult& result) {
   RIDGEWAY_ASSIGN_OR_RETURN(status, cluster.GetStatus());
+  result.is_upgrade_held = status.versions().is_upgrade_held();
   result.leaderless_shards.clear();
   result.offline_shards.clear();
   for (const pb::GroupStatus& shard : status.shards()) {

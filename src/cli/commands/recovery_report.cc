@@ -71,6 +71,11 @@ std::vector<PrintedFinding> ListFindings(const RecoveryResult& result) {
 std::vector<std::string> ListWarnings(const RecoveryResult& result) {
   std::vector<std::string> warnings;
   if (result.is_controller_recovered) warnings.emplace_back(recovery::kControllerLossWarning);
+  if (result.is_controller_recovered && result.is_upgrade_held) {
+    warnings.emplace_back(
+        "the upgrade is held, since the lost nodes may have stored a hold; 'ridgeway admin upgrade "
+        "resume' completes it");
+  }
   if (!result.report.shards.empty()) {
     warnings.emplace_back(
         "a file or a tree of any age that was renamed into a recovered shard in the lost time may "

@@ -13,6 +13,7 @@ namespace ridgeway {
 struct RecoveryResult {
   std::set<NodeId> revoked_nodes;
   bool is_controller_recovered = false;
+  bool is_upgrade_held = false;
   std::vector<ShardId> leaderless_shards;
   std::vector<ShardId> offline_shards;
   recovery::ReconciliationReport report;

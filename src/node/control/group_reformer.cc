@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "controller/reported_quorum.h"
+#include "controller/upgrade.h"
 #include "protocol/shard.pb.h"
 #include "raft/core/membership.h"
 #include "raft/incarnation.h"
@@ -184,6 +185,8 @@ std::string GroupReformer::EncodeControllerCommand(const pb::ReformGroupRequest&
     event.set_description(fmt::format("node {}", node));
     event.set_reason("the controller is recovered without it");
   }
+  if (dependencies_.map.GetFeatureVersion() < dependencies_.newest_feature_version)
+    *command.add_events() = MakeRecoveryHoldEvent(dependencies_.loop.GetWallTimeNs() / 1000);
   return command.SerializeAsString();
 }
 

@@ -22,6 +22,7 @@ class GroupReformer {
     const PeerMessenger& messenger;
     const SeedList& seeds;
     const Reporter& reporter;
+    uint32_t newest_feature_version = 0;  // Of this node.
   };
 
   GroupReformer(NodeId local_node, const Dependencies& dependencies)

@@ -114,3 +114,16 @@ def test_backup_skips_unavailable_shards(disaster: Disaster, create_cluster: Clu
     destination = create_cluster()
     assert "lacks the entries of shards" in destination.run("restore", backup_path).stderr
     assert destination.export_entries().keys() == expected_paths
+
+
+def test_backup_without_any_majority_names_the_recovery(create_cluster, tmp_path):
+    cluster = create_cluster()
+    cluster.stop_nodes(2, 3)
+
+    def has_no_leader():
+        status = cluster.run_json("status", expected_status=None)
+        return not any(shard["leader"] for shard in status["shards"])
+
+    wait_until(has_no_leader, "no shard has a leader")
+    result = cluster.run("backup", tmp_path / "backup", "--skip-unavailable", expected_status=1)
+    assert "recover-shard' without a backup" in result.stderr
