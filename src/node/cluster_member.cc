@@ -84,7 +84,7 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
       collector_(runtime.loop, messenger_, router_, caller_, copy_.map()),
       control_service_(runtime.loop, {runtime.client_port, copy_, relay_, caller_, admin_events_,
                                       executor_, collector_, replicas_, group_reformer_, scrubber_,
-                                      identity_.cluster().id()}),
+                                      identity_.cluster().id(), id()}),
       stop_timer_(runtime.loop) {}
 
 ControllerContext ClusterMember::CreateControllerContext() {

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "client/flow/backoff.h"
 #include "protocol/change_history.h"
+#include "runtime/peer_certificate_errors.h"
 
 namespace ridgeway {
 namespace {
@@ -101,6 +102,7 @@ void ControlCaller::OnClusterChosen(const ClusterChoice& choice) {
   for (auto& [request_id, request] : requests_) {
     request.node_index = ChooseNodeIndex({});
     request.rejecting_indexes.clear();
+    request.refusal_count = 0;
     request.attempt_count = 0;
     request.is_in_flight = false;
     if (choice.change == ClusterChoice::Change::kSuccessor &&
@@ -115,7 +117,9 @@ void ControlCaller::OnClusterChosen(const ClusterChoice& choice) {
 }
 
 std::string ControlCaller::AddRefusedNode(const std::string& cause) const {
-  const std::string refusal = transport_.DescribeRefusedNode();
+  std::string refusal = transport_.DescribeRefusedNode();
+  if (refusal.empty() && cause.find(last_certificate_error_) == std::string::npos)
+    refusal = last_certificate_error_;
   return refusal.empty() ? cause : fmt::format("{}; {}", cause, refusal);
 }
 
@@ -348,6 +352,7 @@ void ControlCaller::OnReply(const Address& node, const Reply& reply) {
     return;
   }
   last_failure_.clear();
+  last_certificate_error_.clear();
   PreferNode(node);
   if (reply.error != ErrorCode::kOk) {
     return CompleteRequest(reply.request_id, Status(reply.error, std::string(reply.payload)));
@@ -382,10 +387,14 @@ void ControlCaller::OnUnreachable(const Address& node) {
 
 bool ControlCaller::RecordRejection(const Address& node, const Status& error) {
   last_failure_ = error.message();
+  const bool is_peer_error = IsPeerCertificateError(error);
+  if (is_peer_error) last_certificate_error_ = error.message();
   for (auto& [request_id, request] : requests_) {
     if (!request.is_in_flight || nodes_[request.node_index] != node) continue;
-    request.rejecting_indexes.insert(request.node_index);
-    if (request.rejecting_indexes.size() >= std::min(nodes_.size() / 2 + 1, kFinalRejectionCount)) {
+    if (request.rejecting_indexes.insert(request.node_index).second && !is_peer_error)
+      ++request.refusal_count;
+    if (request.rejecting_indexes.size() == nodes_.size() ||
+        request.refusal_count >= std::min(nodes_.size() / 2 + 1, kFinalRejectionCount)) {
       return true;
     }
     while (request.rejecting_indexes.contains(request.node_index)) {

@@ -64,7 +64,7 @@ class ControlCaller {
   // Describes the last failed attempt. Empty after an answer.
   const std::string& GetLastFailure() const { return last_failure_; }
 
-  // Returns `cause`, with ClientTransport::DescribeRefusedNode if that is not empty.
+  // Returns `cause`, with a node that the client has refused for its cluster or its certificate.
   std::string AddRefusedNode(const std::string& cause) const;
 
   void OnReply(const Address& node, const Reply& reply);
@@ -101,6 +101,7 @@ class ControlCaller {
     bool takes_history_of_seed = false;
     bool has_required_entry = false;                // In the last attempt.
     absl::flat_hash_set<size_t> rejecting_indexes;  // Of the nodes that failed the authentication.
+    size_t refusal_count = 0;                       // Those of them without IsPeerCertificateError.
     AbandonmentFlag abandonment;
     Callback done;
     Timer timer;
@@ -144,6 +145,7 @@ class ControlCaller {
   uint64_t next_request_id_;
   std::map<uint64_t, PendingRequest> requests_;
   std::string last_failure_;
+  std::string last_certificate_error_;  // Empty after an answer.
   const std::function<std::vector<Address>()> resolve_seeds_;
   std::vector<size_t> untried_seed_indexes_;
 };

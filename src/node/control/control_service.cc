@@ -14,6 +14,7 @@
 #include "node/control/garbage_gateway.h"
 #include "node/control/ordered_steps.h"
 #include "node/control/quota_gateway.h"
+#include "node/control/revocation_query.h"
 #include "node/control/route_service.h"
 #include "node/control/scan_gateway.h"
 #include "node/dashboard/dashboard.h"
@@ -186,7 +187,15 @@ void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request
         ? OrderShardSteps(request, timeout, std::move(done))
         : RunAdminRequest(request, timeout, std::move(done));
   };
-  IsCostlyQuery(request) ? queries_.Submit(std::move(run)) : run();
+  if (!NeedsRevocationQuery(dependencies_.copy.map(), dependencies_.local_node, request))
+    return IsCostlyQuery(request) ? queries_.Submit(std::move(run)) : run();
+  auto on_checked = [this, origin, key, is_costly = IsCostlyQuery(request),
+                     run = std::move(run)](const Status& status) mutable {
+    if (!status.ok()) return Respond(origin, key.second, status);
+    is_costly ? queries_.Submit(std::move(run)) : run();
+  };
+  QueryRevocation(dependencies_.caller, *origin.principal, timeout,
+                  guard_.Wrap(std::move(on_checked)));
 }
 
 void ControlService::OrderShardSteps(const pb::ControlRequest& request, Duration timeout,

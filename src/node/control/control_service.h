@@ -37,6 +37,7 @@ class ControlService {
     GroupReformer& reformer;
     const std::unique_ptr<Scrubber>& scrubber;
     uint64_t cluster_id = 0;
+    NodeId local_node = kNoNode;
   };
 
   ControlService(EventLoop& loop, const Dependencies& dependencies);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <cstring>
 
@@ -19,10 +20,27 @@ constexpr char kTicketKeyLabel[] = "RIDGEWAY TICKET KEY";
 
 std::string GetFormatName(std::string_view kind) { return fmt::format("{} 1", kind); }
 
+// A service may read its credentials as their owner, or as a member of their group.
+bool CopyReaders(const struct stat& source, const std::string& path) {
+  const mode_t group_mode = source.st_mode & S_IRGRP;
+  const gid_t group = group_mode != 0 ? source.st_gid : static_cast<gid_t>(-1);
+  return chown(path.c_str(), source.st_uid, group) == 0 &&
+         chmod(path.c_str(), 0600 | group_mode) == 0;
+}
+
 }  // namespace
 
 Status WriteSecretFile(const std::string& path, std::string_view content) {
-  return WriteFileAtomically(path, content, 0600);
+  struct stat replaced {};
+  if (stat(path.c_str(), &replaced) != 0 || (replaced.st_mode & S_IRWXO) != 0)
+    return WriteFileAtomically(path, content, 0600);
+  const std::string staging_path = fmt::format("{}.new.{}", path, getpid());
+  RIDGEWAY_RETURN_IF_ERROR(WriteFileAtomically(staging_path, content, 0600));
+  if (CopyReaders(replaced, staging_path) && rename(staging_path.c_str(), path.c_str()) == 0)
+    return SyncParentDirectory(path);
+  Status error = MakeSystemError("replace, with the same owner and group,", path);
+  unlink(staging_path.c_str());
+  return error;
 }
 
 Result<std::string> ReadSecretFile(const std::string& path) {

@@ -10,7 +10,8 @@
 // What credentials files and authority files have in common.
 namespace ridgeway {
 
-// Atomically and durably replaces the file `path`, with mode 0600.
+// Atomically and durably replaces the file `path`, with mode 0600. The owner of a replaced file
+// and its group keep their read access, unless all users had access.
 Status WriteSecretFile(const std::string& path, std::string_view content);
 
 // Fails with permission_denied if users other than the file's owner and group can access it.

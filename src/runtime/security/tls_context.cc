@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/feature_version.h"
+#include "runtime/peer_certificate_errors.h"
 #include "runtime/security/identity.h"
 
 namespace ridgeway {
@@ -151,9 +152,7 @@ Result<RemoteParty> AuthorizeRemoteParty(const SSL& session) {
 std::optional<std::string> DescribeAuthenticationFailure(const SSL& session) {
   if (const long result = SSL_get_verify_result(&session); result != X509_V_OK) {
     if (result == X509_V_ERR_CERT_REVOKED) return kRevokedPeerMessage;
-    if (result == X509_V_ERR_CERT_HAS_EXPIRED) {
-      return "its certificate has expired, or this machine's clock is ahead";
-    }
+    if (result == X509_V_ERR_CERT_HAS_EXPIRED) return kExpiredPeerMessage;
     return fmt::format(
         "its certificate is not valid under the authority in our credentials ({}); the "
         "credentials may be for another cluster",

@@ -64,7 +64,6 @@ inline constexpr char kExpiredCredentialsMessage[] =
     "it rejected our credentials, which have expired";
 inline constexpr char kRevokedCredentialsMessage[] =
     "it rejected our credentials, which are revoked";
-inline constexpr char kRevokedPeerMessage[] = "its certificate is revoked";
 
 // If the error that OpenSSL has just queued for `session` is about credentials, describes it.
 std::optional<std::string> DescribeAuthenticationFailure(const SSL& session);

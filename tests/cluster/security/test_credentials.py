@@ -1,7 +1,9 @@
 """Roles, grants, revocation and key rotation."""
 
+import contextlib
 import functools
 import json
+import os
 import stat
 import subprocess
 
@@ -182,3 +184,18 @@ def test_revocation_that_times_out_has_an_unknown_outcome(create_cluster, tmp_pa
     cluster.run(*revocation)
     wait_until(lambda: "revoked" in run_as(config_path, "ls", expected_status=None).stderr,
                "the nodes refuse the credentials")
+
+
+@pytest.mark.parametrize("old_mode, expected_mode", [(0o640, 0o640), (0o644, 0o600)])
+def test_overwritten_credentials_keep_their_readers(cluster, tmp_path, old_mode, expected_mode):
+    path = cluster.issue_config(tmp_path, "node", "--role", "node").with_suffix(".pem")
+    with contextlib.suppress(OSError):  # Only root can give the file to a service's account.
+        os.chown(path, 1, 1)
+    path.chmod(old_mode)
+    old_attributes, old_content = path.stat(), path.read_bytes()
+    cluster.issue_config(tmp_path, "node", "--role", "node", "--overwrite")
+    attributes = path.stat()
+    assert path.read_bytes() != old_content and attributes.st_mode & 0o777 == expected_mode
+    if expected_mode == old_mode:
+        assert attributes.st_uid == old_attributes.st_uid
+        assert attributes.st_gid == old_attributes.st_gid

@@ -158,6 +158,27 @@ def test_expired_and_silent_seeds_do_not_hide_a_healthy_one(create_cluster, monk
         assert issubclass(error_type, PermissionError)
 
 
+def test_majority_of_expired_seeds_does_not_hide_a_healthy_one(create_cluster, monkeypatch):
+    monkeypatch.setenv("RIDGEWAY_CACHE_DIRECTORY", "")
+    cluster = create_cluster(node_count=5)
+    cluster.stop()
+    credentials_path = issue_credentials(cluster, "host", "--role", "node", lifetime_s=15)
+    for number in (4, 5):
+        set_node_credentials(cluster, number, credentials_path)
+    cluster.start()
+
+    config_path = cluster.directory / "seeds.toml"
+    seeds = [f"127.0.0.1:{cluster.get_node_port(number)}" for number in (4, 5, 1)]
+    config_path.write_text(f'credentials = "credentials/admin.pem"\nseeds = {seeds}\n')
+    wait_for_warning(cluster, "certificates have expired")
+    for _ in range(30):
+        cluster.run("--config", config_path, "status")
+
+    cluster.stop_nodes(1, 2, 3)
+    result = cluster.run("--config", config_path, "status", "--timeout", 2, expected_status=1)
+    assert "has expired" in result.stderr
+
+
 def test_leader_confirms_every_read_despite_the_obsolete_lease_key(create_cluster):
     cluster = create_cluster()
     cluster.stop()

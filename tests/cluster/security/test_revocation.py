@@ -156,3 +156,20 @@ def test_backup_without_the_controller_warns_about_revocations(create_cluster, t
     backup_path = tmp_path / "unconfirmed"
     assert "revocation" in cluster.run("backup", backup_path, "--skip-unavailable").stderr
     assert "revocation" in create_cluster(node_count=1).run("restore", backup_path).stderr
+
+
+def test_removed_node_executes_no_command_of_a_revoked_administrator(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=4)
+    node_id = next(node_id for node_id, number in map_ids_to_numbers(cluster).items()
+                   if number == 4)
+    cluster.run("admin", "drain", node_id)
+    cluster.run("admin", "remove", node_id)
+    for index in range(8):
+        config_path = cluster.issue_config(tmp_path, f"operator-{index}", "--role", "admin")
+        config_path.write_text(config_path.read_text().replace(
+            f":{cluster.base_port}", f":{cluster.get_node_port(4)}"))
+        cluster.run("--config", config_path, "admin", "balancer", "on")
+        cluster.run("credentials", "revoke", config_path.with_suffix(".pem"))
+        result = cluster.run("--config", config_path, "admin", "balancer", "off", expected_status=1)
+        assert "revoked" in result.stderr
+        assert cluster.get_status()["balancer_enabled"]

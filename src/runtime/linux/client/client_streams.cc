@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/linux/net/stream_message.h"
+#include "runtime/peer_certificate_errors.h"
 
 namespace ridgeway {
 namespace {
