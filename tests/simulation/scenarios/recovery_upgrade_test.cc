@@ -43,6 +43,7 @@ TEST_P(RecoveryUpgradeTest, RecoveryOfTheControllerHoldsTheUpgrade) {
   EXPECT_TRUE(WaitForVersion(kNextVersion));
   cluster_->GetMachine(0).Kill();
   cluster_->StartNode(0);
+  simulator_.RunFor(5s);  // The stored map may predate the end of the hold.
   EXPECT_FALSE(cluster_->WaitForStatus(
       [](const pb::StatusReply& reply) { return reply.versions().is_upgrade_held(); }, 10s));
 }
