@@ -36,6 +36,8 @@ Network::Delays Network::Transmit(const Message& message, TimePoint* connection_
       random.GenerateBool(conditions_.loss_probability)) {
     return {};
   }
+  const std::optional<Duration> queue_delay = EnqueueOnLinks(message, connection_time != nullptr);
+  if (!queue_delay) return {};
   Delays delays;
   if (message.kind == MessageKind::kPeerDatagram) {
     if (random.GenerateBool(conditions_.peer_datagram_replay_probability)) {
@@ -48,13 +50,42 @@ Network::Delays Network::Transmit(const Message& message, TimePoint* connection_
     *connection_time = std::max(*connection_time, scheduler_.Now()) +
                        conditions_.bulk_byte_time * std::ssize(message.bytes);
   }
-  delays.push_back(GenerateDelay(connection_time));
+  if (connection_time != nullptr) {
+    *connection_time = std::max(*connection_time, scheduler_.Now() + *queue_delay);
+    delays.push_back(std::max(GenerateDelay(connection_time), *queue_delay));
+  } else {
+    delays.push_back(*queue_delay + GenerateDelay(nullptr));
+  }
   if (random.GenerateBool(conditions_.duplication_probability))
-    delays.push_back(GenerateDelay(nullptr));
+    delays.push_back(*queue_delay + GenerateDelay(nullptr));
   if (const auto stall = stall_ends_.find(message.destination); stall != stall_ends_.end()) {
     for (Duration& delay : delays) delay = std::max(delay, stall->second - scheduler_.Now());
   }
   return delays;
+}
+
+// Both queues take the message at the time of sending, which keeps each of them in order.
+std::optional<Duration> Network::EnqueueOnLinks(const Message& message, bool is_retransmitted) {
+  constexpr size_t kHeaderBytes = 80;  // Ethernet, IP, UDP and the encryption.
+  constexpr Duration kRetransmissionTimeout = 200ms;
+  Duration total_delay{};
+  if (links_.empty() || message.source == message.destination) return total_delay;
+  const TimePoint now = scheduler_.Now();
+  for (const bool is_outbound : {true, false}) {
+    const auto entry = links_.find(is_outbound ? message.source : message.destination);
+    if (entry == links_.end()) continue;
+    Link& link = entry->second;
+    TimePoint& idle_at = is_outbound ? link.outbound_idle_at : link.inbound_idle_at;
+    if (idle_at > now + link.limits.max_queue_delay) {
+      if (!is_retransmitted) return std::nullopt;
+      total_delay += kRetransmissionTimeout;
+    }
+    idle_at = std::max(idle_at, now) +
+              FromSeconds(static_cast<double>(message.bytes.size() + kHeaderBytes) /
+                          link.limits.bytes_per_second);
+    total_delay += idle_at - now;
+  }
+  return total_delay;
 }
 
 Duration Network::GenerateLatency() {

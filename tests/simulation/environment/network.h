@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/any_invocable.h>
 
+#include <optional>
 #include <span>
 #include <string_view>
 #include <utility>
@@ -29,6 +30,13 @@ struct NetworkConditions {
   // For datagrams between nodes, in addition. A replay arrives up to max_long_delay later.
   double peer_datagram_loss_probability = 0;
   double peer_datagram_replay_probability = 0;
+};
+
+// The link of one machine. Each direction has this bandwidth and a drop-tail queue, which all kinds
+// of message share.
+struct LinkLimits {
+  double bytes_per_second = 0;
+  Duration max_queue_delay{};
 };
 
 enum class MessageKind : uint8_t {
@@ -73,6 +81,10 @@ class Network {
     stall_ends_[machine] = scheduler_.Now() + duration;
   }
 
+  // A link is unlimited by default. A full queue drops a message, except that of a connection
+  // between nodes: that arrives after a retransmission timeout, and delays the later ones.
+  void LimitLink(const Address& machine, LinkLimits limits) { links_[machine].limits = limits; }
+
   bool IsBlocked(const Address& source, const Address& destination) const;
 
   uint64_t GetMessageCount() const { return message_count_; }
@@ -84,6 +96,15 @@ class Network {
   Duration GenerateLatency();
 
  private:
+  struct Link {
+    LinkLimits limits;
+    TimePoint outbound_idle_at;
+    TimePoint inbound_idle_at;
+  };
+
+  // Returns the time that `message` spends in the queues of both links, or nothing if it is
+  // dropped.
+  std::optional<Duration> EnqueueOnLinks(const Message& message, bool is_retransmitted);
   Duration GenerateDelay(TimePoint* connection_time);
 
   Scheduler& scheduler_;
@@ -92,6 +113,7 @@ class Network {
   absl::flat_hash_set<std::pair<Address, Address>> blocked_links_;
   absl::flat_hash_set<Address> isolated_machines_;
   absl::flat_hash_map<Address, TimePoint> stall_ends_;
+  absl::flat_hash_map<Address, Link> links_;
   uint64_t message_count_ = 0;
 };
 
