@@ -10,7 +10,10 @@ namespace ridgeway {
 namespace {
 
 constexpr uint64_t kForwardedConnectionId = UINT64_MAX;
-constexpr size_t kMaxOriginCount = 1024;
+// An origin stays for twice the time in which a leader replies to every write. The budget bounds
+// their number to about 5,600. A result may follow later, so the latest origins stay at any age.
+constexpr Duration kMinOriginLifetime = 1s;
+constexpr size_t kMinOriginCount = 1024;
 constexpr char kVersionPrefix = 0;  // The number of a shard never starts with it.
 
 // Forwarded frames bypass the leader's receive queue, so each follower limits their rate.
@@ -76,8 +79,11 @@ bool WriteForwarder::TryForwardFrame(ShardId shard, const ClientOrigin& origin,
   // A reply to an earlier process of this node must not match.
   const uint64_t origin_id =
       origins_.empty() ? loop_.GenerateRandom() / 2 : origins_.rbegin()->first + 1;
-  if (origins_.size() == kMaxOriginCount) origins_.erase(origins_.begin());
-  origins_.emplace(origin_id, origin);
+  while (origins_.size() >= kMinOriginCount &&
+         origins_.begin()->second.forwarded_at + kMinOriginLifetime <= loop_.Now()) {
+    origins_.erase(origins_.begin());
+  }
+  origins_.emplace(origin_id, ForwardedFrame{origin, loop_.Now()});
   std::string header;
   if (const uint8_t version = origin.GetForwardedVersion(replicas_.GetFeatureVersion());
       version > kOldestFeatureVersion) {
@@ -146,7 +152,8 @@ void WriteForwarder::Send(const ClientOrigin& origin, std::string_view frame) {
 void WriteForwarder::HandleReplies(std::string_view message) {
   ByteReader reader(message);
   const auto origin = origins_.find(reader.ReadFixed<uint64_t>());
-  if (origin != origins_.end() && !reader.empty()) port_.Send(origin->second, reader.remaining());
+  if (origin != origins_.end() && !reader.empty())
+    port_.Send(origin->second.origin, reader.remaining());
 }
 
 bool WriteForwarder::IsCongested(const ClientOrigin& origin) const {

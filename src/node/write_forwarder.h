@@ -38,6 +38,11 @@ class WriteForwarder final : public ClientPort {
   void CloseQueue(GroupId destination) override { port_.CloseQueue(destination); }
 
  private:
+  struct ForwardedFrame {
+    ClientOrigin origin;
+    TimePoint forwarded_at;
+  };
+
   bool TryChargeBudget(size_t message_bytes);
 
   // Returns null if `encoded` is malformed.
@@ -49,7 +54,7 @@ class WriteForwarder final : public ClientPort {
   const LocalReplicas& replicas_;
 
   // As a follower: the origins of the latest frames, by id.
-  std::map<uint64_t, ClientOrigin> origins_;
+  std::map<uint64_t, ForwardedFrame> origins_;
   TimePoint budget_expiry_;
   size_t charged_bytes_ = 0;
 
