@@ -36,10 +36,26 @@ bool ClientHistoryCheck::AdmitFrame(GroupId destination, RequiredEntry entry,
     CorrectLocation(destination, entry, origin, frame);
     return true;
   }
+  if (IsEmptyReplica(destination) && !HasMapConflict()) {
+    RIDGEWAY_COVER("node.empty_replica_redirects");
+    pb::RouteUpdate update;
+    copy_.AddLocations(destination, update);
+    const std::string routes = update.SerializeAsString();
+    ReplyToEachRequest(port_, origin, frame,
+                       {.disposition = Disposition::kNotLeader, .routes = routes});
+    return false;
+  }
   RIDGEWAY_COVER("fork.client_of_other_log");
   ReplyToEachRequest(port_, origin, frame,
                      {.disposition = Disposition::kNotLeader, .error = ErrorCode::kUnavailable});
   return false;
+}
+
+// Such as a learner that waits for its snapshot. It has no history, and so is no sign of a fork.
+bool ClientHistoryCheck::IsEmptyReplica(ShardId shard) const {
+  const auto member = replicas_.members().find(shard);
+  return member != replicas_.members().end() &&
+         member->second->group->GetHistory().back().term == 0;
 }
 
 // A retry may follow a timeout of the former leader. A write is redirected anyway.

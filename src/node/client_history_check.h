@@ -24,6 +24,7 @@ class ClientHistoryCheck final : private MapCopy::ForkState {
                   std::string_view frame);
 
   // Also for the batches of relays, which name the entry of their own maps.
+  bool IsEmptyReplica(ShardId shard) const;
   bool ReplicaLacksEntry(ShardId shard, RequiredEntry entry);
 
  private:

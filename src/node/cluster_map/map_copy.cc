@@ -100,7 +100,7 @@ void MapCopy::AddLocation(ShardId shard, pb::RouteUpdate& update) const {
   const RequiredEntry entry = GetRequiredEntry(shard);
   location.set_recorded_term(entry.term);
   location.set_recorded_index(entry.index);
-  for (const NodeId id : GetReplicaNodes(*record)) {
+  for (const NodeId id : ListServingNodes(*record, location.leader())) {
     const pb::NodeRecord* node = map_.FindNode(id);
     if (node == nullptr || (!IsClusterMember(*node) && id != location.leader())) continue;
     std::string address = find_address_(*node);
@@ -109,6 +109,22 @@ void MapCopy::AddLocation(ShardId shard, pb::RouteUpdate& update) const {
     replica.set_node(id);
     replica.set_address(std::move(address));
   }
+}
+
+// A client takes each listed node for a working replica until that has failed it. Learners, target
+// voters and nodes that are down are a last resort, for when the map may not show who serves.
+std::vector<NodeId> MapCopy::ListServingNodes(const pb::GroupRecord& record, NodeId leader) const {
+  std::vector<NodeId> nodes = GetReplicaNodes(record);
+  const auto& voters = record.observed().voters();
+  const auto is_serving = [&](NodeId id) {
+    const pb::NodeRecord* node = map_.FindNode(id);
+    return node != nullptr && node->up() && absl::c_linear_search(voters, id);
+  };
+  if (is_controller_reachable_ && is_serving(leader) &&
+      2 * absl::c_count_if(voters, is_serving) > voters.size()) {
+    std::erase_if(nodes, std::not_fn(is_serving));
+  }
+  return nodes;
 }
 
 const pb::GroupObservation& MapCopy::GetObservation(ShardId shard) const {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "controller/cluster_map.h"
 #include "node/cluster_map/relay_tree.h"
@@ -57,6 +58,9 @@ class MapCopy final : public ClusterView {
   // The controller may lack the space to record it in the map.
   void SetLocalSpaceLevel(uint32_t level) { local_space_level_ = level; }
 
+  // Without a controller, the map may lag behind the groups' members for any time.
+  void SetControllerReachable(bool is_reachable) { is_controller_reachable_ = is_reachable; }
+
   // Requires nothing below feature version 6.
   RequiredEntry GetRequiredEntry(ShardId shard) const;
 
@@ -82,6 +86,7 @@ class MapCopy final : public ClusterView {
   bool HasConflict() const { return fork_state_ != nullptr && fork_state_->HasMapConflict(); }
   void IndexNodes();
   void AddLocation(ShardId shard, pb::RouteUpdate& update) const;
+  std::vector<NodeId> ListServingNodes(const pb::GroupRecord& record, NodeId leader) const;
 
   const EventLoop& loop_;
   const ClusterTime& time_;
@@ -90,6 +95,7 @@ class MapCopy final : public ClusterView {
   const AddressFinder find_address_;
   const ForkState* fork_state_ = nullptr;
   ClusterMap map_;
+  bool is_controller_reachable_ = false;
   uint32_t local_space_level_ = 0;
   uint32_t max_space_level_ = 0;  // Of the nodes that are up in the map.
   RouteTable route_table_;

@@ -23,7 +23,7 @@ constexpr Duration kFailureLifetime = 30s;
 }  // namespace
 
 ReportRelay::ReportRelay(EventLoop& loop, PeerMessenger& messenger, raft::GroupCaller& caller,
-                         const MapCopy& copy)
+                         MapCopy& copy)
     : loop_(loop),
       messenger_(messenger),
       caller_(caller),

@@ -20,8 +20,7 @@ class ReportRelay {
  public:
   using ReplyCallback = absl::AnyInvocable<void(const Result<pb::ReportReply>&)>;
 
-  ReportRelay(EventLoop& loop, PeerMessenger& messenger, raft::GroupCaller& caller,
-              const MapCopy& copy);
+  ReportRelay(EventLoop& loop, PeerMessenger& messenger, raft::GroupCaller& caller, MapCopy& copy);
 
   // Each runs `done` once, never inside the call. The second bypasses the tree.
   void Submit(pb::ReportBatch batch, ReplyCallback done);
@@ -30,6 +29,9 @@ class ReportRelay {
   void HandleBatch(NodeId sender, const pb::ReportBatch& batch);
   void HandleReply(const pb::ReportBatchReply& reply);
   void HandlePeerDisconnected(NodeId peer);
+
+  // For the result of this node's own reports.
+  void SetControllerReachable(bool is_reachable) { copy_.SetControllerReachable(is_reachable); }
 
  private:
   struct SentBatch {
@@ -49,7 +51,7 @@ class ReportRelay {
   EventLoop& loop_;
   PeerMessenger& messenger_;
   raft::GroupCaller& caller_;
-  const MapCopy& copy_;
+  MapCopy& copy_;
   pb::ReportBatch queued_batch_;
   size_t queued_bytes_ = 0;
   std::vector<ReplyCallback> queued_callbacks_;

@@ -305,6 +305,7 @@ void Reporter::SetHints(const pb::BalancerHints& hints) {
 
 void Reporter::SetControllerReachable(bool is_reachable) {
   if (std::exchange(is_controller_reachable_, is_reachable) == is_reachable) return;
+  dependencies_.report_relay.SetControllerReachable(is_reachable);
   spdlog::log(is_reachable ? spdlog::level::info : spdlog::level::warn,
               "event=controller_contact reachable={}", is_reachable);
 }
