@@ -54,11 +54,12 @@ struct Call {
     uint32_t attempt_count = 0;
     uint32_t failure_count = 0;   // Attempts that ended without a final reply.
     uint32_t timeout_count = 0;   // Since the last reply.
+    uint32_t refusal_count = 0;   // Attempts that found no serving replica, without a timeout.
     uint32_t tried_replicas = 0;  // A ReplicaSet::Mask.
     float cost = 0;  // In tokens: of the last attempt that needed some, or else of the first.
     bool needs_token = false;            // The next attempt is charged to the retry budget.
     bool earns_refund = false;           // That attempt was a retry. An answer shows its need.
-    bool holds_window_slot = false;      // From an attempt until a reply. A timeout keeps the slot.
+    bool holds_window_slot = false;      // A timeout keeps it, as does the redirect of a write.
     Target target = Target::kPreferred;  // Of the attempt in flight, or else of the next one.
     bool is_overdue = false;             // At the last attempt. See kRequestIdOverdueFlag.
     bool checks_space = false;           // The attempts are kCheckSpace, and not the create itself.

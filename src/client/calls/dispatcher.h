@@ -92,8 +92,7 @@ class Dispatcher : private ClientTransport::Handler {
   void OnReadInDoubt(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnWriteEnded(ShardChannel& channel, const Call& call);
-  void ResendWritesToLeader(const ShardChannel& channel, WriteSession& session,
-                            const Call* answered_write = nullptr);
+  void ResendWritesToLeader(ShardChannel& channel, const Call* answered_write = nullptr);
   void ResendLookupsToRelays();
   void EndOutage(TimePoint now);
 

@@ -1,5 +1,6 @@
 #include "client/calls/frame_sender.h"
 
+#include "base/check.h"
 #include "base/coverage.h"
 #include "client/flow/backoff.h"
 
@@ -335,6 +336,26 @@ void FrameSender::ReleaseWindowSlot(Call& call) {
   if (!queue.IsEmpty()) RequestFlush(*call.binding.channel, call.GetRequestClass());
 }
 
+void FrameSender::DetachCall(Call& call) {
+  ReleaseWindowSlot(call);
+  ShardChannel* const channel = call.binding.channel;
+  if (channel == nullptr || call.GetRequestClass() != RequestClass::kWrite) return;
+  LeaderSearch& search = channel->leader_search;
+  if (!search.IsActive() || (search.probe() != nullptr && search.probe() != &call)) return;
+  if (channel->GetQueue(RequestClass::kWrite).IsEmpty()) return search.End();
+  search.SetProbe(nullptr);
+  RequestFlush(*channel, RequestClass::kWrite);
+}
+
+// A window that started closed would need seven round trips, each as long as a slow disk's sync.
+void FrameSender::ResumeWrites(ShardChannel& channel) {
+  channel.leader_search.End();
+  SendQueue& queue = channel.GetQueue(RequestClass::kWrite);
+  DeferOldCalls(queue, queue.unsent_calls, loop_.Now() - Call::kOverdueAge - queue.send_interval);
+  queue.overdue_window.Open(SendQueue::kMinWindowSize);
+  RequestFlush(queue);
+}
+
 void FrameSender::RemoveUnblockedQueues() {
   blocked_queues_.remove_if([](const SendQueue& queue) { return queue.IsEmpty(); });
 }
@@ -361,17 +382,32 @@ void FrameSender::SendCalls(ShardChannel& channel, RequestClass request_class) {
   const bool follows_hint = !queue.retries.empty() && !queue.retries.front().binding.needs_token;
   if (now < send_at && !follows_hint) {
     RIDGEWAY_COVER("client.waits_for_send_interval");
-    ScheduleFlush(channel, request_class, send_at);
+    return ScheduleFlush(channel, request_class, send_at);
+  }
+  Flush flush{channel, request_class, queue, now};
+  if (request_class == RequestClass::kWrite && channel.leader_search.IsActive()) {
+    SendProbe(flush);
   } else {
-    Flush flush{channel, request_class, queue, now};
     // The wait for a send interval or for the last probe of an outage makes no call overdue.
     const TimePoint started_before = now - Call::kOverdueAge - queue.send_interval;
     if (resumed_at_ < started_before) DeferOldCalls(queue, queue.unsent_calls, started_before);
     SendFirstAttempts(flush);
     DeferOldCalls(queue, queue.retries, now - Call::kOverdueAge);
     SendRetries(flush);
-    SendFrame(channel, flush.frame, scheduler_.frame_buffer().size());
   }
+  SendFrame(channel, flush.frame, scheduler_.frame_buffer().size());
+}
+
+// The newest write has the most time left, so it puts the fewest others in doubt. A probe is never
+// overdue: a leader without spare capacity would drop it, and all other writes would wait.
+void FrameSender::SendProbe(Flush& flush) {
+  LeaderSearch& search = flush.channel.leader_search;
+  if (search.probe() == nullptr) search.SetProbe(&flush.queue.GetNewestCall());
+  Call& probe = *search.probe();
+  if (probe.progress.state != Call::State::kQueued) return;
+  probe.is_deferred = false;
+  const Address node = policy_.ChooseRetryNode(probe, loop_.GenerateRandom(), flush.now);
+  AddAttempt(flush, probe, {node, Delivery::kDatagram});
 }
 
 void FrameSender::SendFirstAttempts(Flush& flush) {
@@ -522,6 +558,8 @@ void FrameSender::ScheduleForcedRetry(Duration failure_duration) {
 }
 
 float FrameSender::AddAttempt(Flush& flush, Call& call, const Frame& frame) {
+  RIDGEWAY_CHECK(flush.request_class != RequestClass::kWrite ||
+                 !flush.channel.leader_search.Blocks(call));
   call.queue_hook.unlink();
   Call::Binding& binding = call.binding;
   ReleaseSlot(call, flush.queue);

@@ -11,8 +11,8 @@
 namespace ridgeway {
 
 // Sends queued calls at the end of the loop iteration, so that calls to one shard share frames. A
-// call may wait for the shard's send interval, a first attempt also for the shard's window, and a
-// retry for the retry budget.
+// call waits for the shard's send interval, and a write for the end of a LeaderSearch. A first
+// attempt also waits for the shard's window, and a retry for the retry budget.
 //
 // In a long overload the oldest call is always about to expire, and every later one would wait as
 // long. So overdue calls follow all others, and have a window of their own. It is open only while
@@ -41,6 +41,12 @@ class FrameSender {
   void ApplySendInterval(const Call& call, const Address& node, const Reply& reply, TimePoint now);
 
   void ReleaseWindowSlot(Call& call);
+
+  // Call this before `call` leaves its channel, and after it has left its queue.
+  void DetachCall(Call& call);
+
+  // For a shard that has a new leader. Ends its LeaderSearch, and opens the window of its backlog.
+  void ResumeWrites(ShardChannel& channel);
 
   // Call this after replies, which earn tokens. The queues that wait for some take turns.
   void ResumeRetries(TimePoint now) {
@@ -93,6 +99,7 @@ class FrameSender {
   void SendCalls(ShardChannel& channel, RequestClass request_class);
   void ScheduleFlush(ShardChannel& channel, RequestClass request_class, TimePoint flush_at);
   void RemoveUnblockedQueues();
+  void SendProbe(Flush& flush);
   void SendFirstAttempts(Flush& flush);
   void SendRetries(Flush& flush);
   bool TryUseBacklogCredit(const Flush& flush, const Address& node);

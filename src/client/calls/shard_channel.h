@@ -8,6 +8,7 @@
 #include "client/flow/bulk_rate_meter.h"
 #include "client/flow/congestion_window.h"
 #include "client/flow/leader_failure_detector.h"
+#include "client/flow/leader_search.h"
 #include "client/routing/replica_set.h"
 #include "protocol/required_entry.h"
 
@@ -16,8 +17,10 @@ namespace ridgeway {
 // The calls of one request class that wait to be sent to one shard, and what they wait for.
 struct alignas(kCacheLineBytes) SendQueue {
   // The least window fills a datagram. Also, one write that waits for a lock must not block others.
+  static constexpr uint16_t kMinWindowSize = 128;
+
   SendQueue(uint16_t initial_window_size, uint16_t max_window_size)
-      : window(std::min<uint16_t>(128, max_window_size), initial_window_size, max_window_size),
+      : window(std::min(kMinWindowSize, max_window_size), initial_window_size, max_window_size),
         overdue_window(0, 0, max_window_size) {}
 
   bool IsEmpty() const { return unsent_calls.empty() && !HasRetries(); }
@@ -28,6 +31,8 @@ struct alignas(kCacheLineBytes) SendQueue {
     if (!retries.empty()) return retries.front();
     return overdue_calls.empty() ? dependent_calls.front() : overdue_calls.front();
   }
+  // Requires !IsEmpty(). Without first attempts, it returns the next retry.
+  Call& GetNewestCall() { return unsent_calls.empty() ? GetNextRetry() : unsent_calls.back(); }
   bool IsOverloaded(TimePoint now) const { return now < send_interval_expiry; }
 
   CongestionWindow& GetWindow(const Call::Binding& binding) {
@@ -94,6 +99,7 @@ struct ShardChannel {
   RequiredEntry required_entry;
   ReplicaSet replicas;
   LeaderFailureDetector leader_failure_detector;
+  LeaderSearch leader_search;
   boost::container::small_vector<WriteSession, 1> sessions;
   // By RequestClass. A page is up to 64 KiB, so its window is small.
   std::array<SendQueue, kRequestClassCount> queues{SendQueue(256, 4096), SendQueue(256, 4096),

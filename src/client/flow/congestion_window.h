@@ -44,7 +44,7 @@ class CongestionWindow {
     decreased_at_ = now;
   }
 
-  void Open() { size_ = std::max(size_, 1.0F); }
+  void Open(uint16_t min_size = 1) { size_ = std::max<float>(size_, min_size); }
 
   void Reset() {
     size_ = min_size_;

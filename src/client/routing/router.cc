@@ -6,6 +6,7 @@
 #include "base/injected_bug.h"
 #include "base/path.h"
 #include "base/prefetch.h"
+#include "client/flow/backoff.h"
 #include "client/routing/shared_scopes.h"
 #include "routing/announced_routes.h"
 #include "routing/packed_locations.h"
@@ -27,6 +28,7 @@ constexpr Duration kOptionalQueryTimeout = 200ms;
 // A reply that waited in a socket for longer, as it does while a blocking client is idle, is
 // obsolete.
 constexpr Duration kMaxReplyAge = 10s;
+constexpr Duration kMinQueryPauseLimit = 50ms;
 constexpr Duration kMinRecheckInterval = 100ms;
 constexpr Duration kMaxRecheckInterval = 4s;
 constexpr uint32_t kMinReloadThreshold = 8;
@@ -296,11 +298,18 @@ void Router::SendQuery(pb::RouteQuery query, Call* waiting_call, Duration timeou
       });
 }
 
-// A query that did not help would be repeated at once, so it is followed by a pause.
+// A query that did not help would be repeated at once, so it is followed by a pause, which grows
+// while such queries follow each other.
 void Router::EndQuery(bool is_useful) {
   if (!is_useful) {
     RIDGEWAY_COVER("client.useless_route_query");
-    return query_pause_.Start(10ms + loop_.GenerateDuration(40ms), [this] { EndQuery(true); });
+    const TimePoint now = loop_.Now();
+    if (now > last_useless_query_at_ + 2 * kMaxCallBackoff) first_useless_query_at_ = now;
+    last_useless_query_at_ = now;
+    const Duration limit =
+        std::max(kMinQueryPauseLimit, GetBackoffLimit(now - first_useless_query_at_));
+    return query_pause_.Start(limit / 5 + loop_.GenerateDuration(limit * 4 / 5),
+                              [this] { EndQuery(true); });
   }
   is_querying_ = false;
   on_query_done_();

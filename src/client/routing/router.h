@@ -114,6 +114,8 @@ class Router {
 
   bool is_querying_ = false;
   Timer query_pause_;
+  TimePoint first_useless_query_at_;  // Of the current series.
+  TimePoint last_useless_query_at_ = TimePoint::min();
   Timer hold_timer_{loop_};
   DeferredTask release_task_{loop_, [this] { on_query_done_(); }};
   TimePoint next_recheck_at_;

@@ -70,6 +70,7 @@ void DeliverRequest(ClientEndpoint& client, const Address& node, GroupId destina
     std::memcpy(origin.session.data(), &client.id, sizeof(client.id));
     receiver->GetClientPort().Receive(destination, origin, std::move(frame));
   } else if (RefusesConnection(simulator, node, sender.GetAddress())) {
+    client.attempt_checker.OnUnreachable(frame, simulator.Now());
     sender.GetLoop().StartTimer(simulator.GetNetwork().GenerateLatency(), [&client, node] {
       if (client.handler != nullptr) client.handler->OnUnreachable(node);
     });
@@ -143,6 +144,7 @@ void SimulatedClientPort::Send(const ClientOrigin& origin, std::string_view fram
       process_, {MessageKind::kClientReply, node, client.process->GetAddress(), frame}, nullptr,
       [&client, &node](std::string bytes) {
         client.process->GetLoop().Dispatch([&client, &node, bytes = std::move(bytes)] {
+          client.attempt_checker.OnReplies(bytes, client.process->GetSimulator().Now());
           if (client.handler != nullptr) client.handler->OnFrame(node, bytes);
         });
       },
@@ -229,6 +231,7 @@ void SimulatedClientTransport::Send(const Address& node, GroupId destination,
   RIDGEWAY_CHECK(frame.size() <= kMaxStreamFrameBytes);
   const bool is_stream = delivery == Delivery::kStream || frame.size() > kMaxDatagramFrameBytes;
   Process& process = *endpoint_.process;
+  endpoint_.attempt_checker.OnRequests(destination, frame, process.GetSimulator().Now());
   Transmit(process, {MessageKind::kClientRequest, process.GetAddress(), node, frame, destination},
            nullptr, [&client = endpoint_, node, destination, is_stream](std::string bytes) {
              DeliverRequest(client, node, destination, is_stream, std::move(bytes));

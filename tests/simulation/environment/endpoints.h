@@ -14,6 +14,7 @@
 #include "runtime/flood_detector.h"
 #include "runtime/peer_network.h"
 #include "runtime/receive_queue.h"
+#include "simulation/environment/attempt_checker.h"
 
 // The network interfaces of a simulated process. A message goes to whichever process runs on the
 // destination machine when it arrives.
@@ -48,6 +49,7 @@ struct ClientEndpoint {
   Principal principal;
   ClientTransport::Handler* handler = nullptr;
   uint8_t feature_version = kFeatureVersion;
+  AttemptChecker attempt_checker;
 };
 
 // Models the kernel's receive queues, and charges the loop for each frame in either direction.

@@ -125,12 +125,14 @@ FakeCluster::Answer FakeCluster::AnswerRouteQuery(const Request& request) {
 
 void FakeCluster::AddLocations(pb::RouteUpdate& update) {
   update.set_hash_seed(kHashSeed);
-  update.set_issue_time_us(simulator_.Now().time_since_epoch() / 1us);
+  if (reports_issue_time) update.set_issue_time_us(simulator_.Now().time_since_epoch() / 1us);
   for (const auto& [shard, leader] : leaders) {
     pb::GroupLocation& group = *update.add_groups();
     group.set_group(shard);
     group.set_leader(leader);
-    for (NodeId node = 3 * shard - 2; node <= 3 * shard; ++node) {
+    std::vector<NodeId> nodes = {3 * shard - 2, 3 * shard - 1, 3 * shard};
+    if (learners.contains(shard)) nodes.push_back(learners[shard]);
+    for (const NodeId node : nodes) {
       pb::ReplicaLocation& replica = *group.add_replicas();
       replica.set_node(node);
       replica.set_address(GetMachine(node).GetAddress().ToString());

@@ -54,6 +54,8 @@ class FakeCluster {
   std::map<std::string, Entry> entries;
   Script script;
   Duration send_interval{};  // Stated in each reply, for twice as long.
+  bool reports_issue_time = true;
+  std::map<ShardId, NodeId> learners;  // Listed as a fourth replica.
   std::vector<Attempt> attempts;
   size_t frame_count = 0;
 

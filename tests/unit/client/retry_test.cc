@@ -461,6 +461,39 @@ TEST_F(ClientRetryTest, NotLeaderReplyDoesNotClearASuspicion) {
   EXPECT_EQ(client_->GetStatistics().not_leader_count, 1);
 }
 
+// A client of a large cluster rarely has two writes at one shard, so one probe must be cheap too.
+TEST_F(ClientRetryTest, SingleWriteSoonProbesALeaderlessShardSlowly) {
+  cluster_.leaders[2] = kNoNode;
+  simulator_.Schedule(2s, [this] { cluster_.leaders[2] = 6; });
+  EXPECT_LT(MeasureCreate("/2/f"), 2s + 401ms);
+  EXPECT_LT(cluster_.CountAttempts(2), 30);
+}
+
+// Node 7 leads shard 3, and is a learner of shard 2.
+TEST_F(ClientRetryTest, RefusalForOneShardMovesNoCallOfAnother) {
+  cluster_.learners[2] = 7;
+  client_ = CreateClient();
+  cluster_.script = [this](const FakeCluster::Attempt& attempt, Reply& reply) {
+    reply.disposition = Disposition::kNotLeader;
+    reply.routes = "?";  // Names no leader.
+    return attempt.shard == 2 && (attempt.node == 7 || CountNodeAttempts(7) == 0);
+  };
+  ASSERT_TRUE(Lookup("/2/first").ok());
+  ASSERT_GT(CountNodeAttempts(7), 0);
+  cluster_.attempts.clear();
+  EXPECT_EQ(Lookup("/3/missing").code(), ErrorCode::kNotFound);
+  EXPECT_EQ(cluster_.attempts.at(0).node, 7);
+}
+
+// Nodes report no issue time while they replay their logs.
+TEST_F(ClientRetryTest, UselessRouteQueriesBackOff) {
+  cluster_.reports_issue_time = false;
+  client_ = CreateClient();
+  simulator_.Schedule(8s, [this] { cluster_.reports_issue_time = true; });
+  EXPECT_LT(MeasureCreate("/2/f"), 8s + 501ms);
+  EXPECT_LT(client_->GetStatistics().route_query_count, 60);
+}
+
 TEST_F(ClientRetryTest, ReadGoesToTheOtherFollowerAtOnce) {
   cluster_.GetMachine(4).Pause();
   ScriptReplies(Disposition::kNotLeader, 1);
