@@ -117,10 +117,11 @@ void ControlCaller::OnClusterChosen(const ClusterChoice& choice) {
 }
 
 std::string ControlCaller::AddRefusedNode(const std::string& cause) const {
-  std::string refusal = transport_.DescribeRefusedNode();
-  if (refusal.empty() && cause.find(last_certificate_error_) == std::string::npos)
-    refusal = last_certificate_error_;
-  return refusal.empty() ? cause : fmt::format("{}; {}", cause, refusal);
+  std::string description = cause;
+  for (const std::string& refusal : {last_certificate_error_, transport_.DescribeRefusedNode()}) {
+    if (description.find(refusal) == std::string::npos) description += "; " + refusal;
+  }
+  return description;
 }
 
 size_t ControlCaller::ChooseNodeIndex(std::span<const Address> avoided_nodes) {
