@@ -24,6 +24,8 @@ constexpr Duration kMaxRetryInterval = 1s;
 // Of the polls that find out whether a busy cluster has become idle.
 constexpr Duration kMinPollInterval = 200ms;
 constexpr Duration kPollIntervalPerShard = 5ms;
+// Of the begins that find out whether a slow shard has recovered, or the writes have ended.
+constexpr Duration kDeferralInterval = 500ms;
 
 // Gives each shard an equal part of the limit, and what one does not need to the others.
 std::vector<uint64_t> DivideLocationLimit(const std::vector<pb::VerificationReply>& polls) {
@@ -59,7 +61,8 @@ void VerificationCoordinator::AwaitVerification(Duration timeout, ShardReplyCall
 
 pb::ShardReply VerificationCoordinator::MakePendingReply() const {
   if (!failure_.ok()) return CommandResult::FromError(failure_.code(), failure_.message()).reply;
-  const TimePoint start_time = round_ ? round_start_time_ : busy_start_time_;
+  const TimePoint start_time =
+      std::max(round_ ? round_start_time_ : busy_start_time_, deferral_end_);
   pb::ShardReply reply;
   reply.mutable_verification()->set_is_pending(true);
   reply.mutable_verification()->set_expected_wait_ms(
@@ -114,13 +117,20 @@ void VerificationCoordinator::OnPollFinished() {
   }
   round_start_time_ = now;
   round_ = std::make_unique<VerificationRound>(
-      context_, DivideLocationLimit(polls_),
+      context_, DivideLocationLimit(polls_), is_urgent ? std::nullopt : last_cut_time_,
       std::bind_front(&VerificationCoordinator::OnRoundEnded, this));
 }
 
 void VerificationCoordinator::OnRoundEnded(const VerificationRound::Summary& summary) {
   round_.reset();
   const TimePoint now = context_.loop.Now();
+  deferral_end_ = summary.deferral_end.value_or(TimePoint());
+  if (summary.deferral_end) {
+    RIDGEWAY_COVER("overload.garbage_cut_deferred");
+    failure_ = {};
+    return SchedulePoll(now + kDeferralInterval);
+  }
+  if (summary.cut_time > 0ns) last_cut_time_ = now;
   earliest_start_time_ = now + std::min(kIntervalPerCutTime * summary.cut_time, kMaxIdleInterval);
   if (!summary.status.ok()) return RecordFailure(summary.status);
   failure_ = {};

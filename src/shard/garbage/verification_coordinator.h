@@ -49,6 +49,8 @@ class VerificationCoordinator {
   std::unique_ptr<VerificationRound> round_;
   TimePoint round_start_time_;
   Duration last_round_time_{};
+  std::optional<TimePoint> last_cut_time_;
+  TimePoint deferral_end_;  // See VerificationRound::Summary.
   TimePoint earliest_start_time_;
   TimePoint busy_start_time_;  // The earliest one while a shard is busy.
   Duration retry_interval_{};

@@ -14,6 +14,10 @@ namespace {
 // Of all shards together, unless there are more shards. It bounds the replies to the scan.
 constexpr size_t kMaxPageCount = 2048;
 constexpr Duration kCutTimeout = 10s;
+// A cut holds the writes of all shards until the slowest one has committed. If that takes longer
+// than kSlowCommitTime, the cuts take at most 0.5% of the time, so they stay out of the p99.
+constexpr Duration kSlowCommitTime = 20ms;
+constexpr int kIntervalPerSlowCommitTime = 200;
 
 }  // namespace
 
@@ -29,8 +33,11 @@ Status GetVerificationStatus(ShardId shard, const pb::ShardReply& reply) {
 
 VerificationRound::VerificationRound(const ShardContext& context,
                                      const std::vector<uint64_t>& max_location_counts,
+                                     std::optional<TimePoint> last_cut_time,
                                      std::function<void(Summary)> done)
     : context_(context),
+      start_time_(context.loop.Now()),
+      last_cut_time_(last_cut_time),
       done_(std::move(done)),
       open_call_count_(max_location_counts.size()),
       caller_(context) {
@@ -64,8 +71,11 @@ void VerificationRound::OnBegun(ShardId shard, const pb::VerificationReply& repl
   *scan_.mutable_shards(static_cast<int>(shard - kFirstShard)) = reply.begun();
   page_count_ += reply.begun().pages_size();
   summary_.is_truncated |= reply.is_truncated();
+  has_writes_ |= reply.is_busy();
   if (--open_call_count_ > 0) return;
   if (page_count_ == 0) return Complete();
+  summary_.deferral_end = FindDeferralEnd();
+  if (summary_.deferral_end) return Complete();
   pb::ShardRequest request;
   pb::BeginCutRequest& cut = *request.mutable_admin()->mutable_begin_cut();
   cut.set_shard_count(shard_count());
@@ -74,6 +84,16 @@ void VerificationRound::OnBegun(ShardId shard, const pb::VerificationReply& repl
   cut_start_time_ = context_.loop.Now();
   caller_.Call(context_.state.shard(), request, kCutTimeout,
                std::bind_front(&VerificationRound::OnCutReply, this));
+}
+
+// The begin has measured a commit on every shard, and has held no write.
+std::optional<TimePoint> VerificationRound::FindDeferralEnd() const {
+  const TimePoint now = context_.loop.Now();
+  const Duration commit_time = now - start_time_;
+  if (!last_cut_time_ || !has_writes_ || summary_.is_truncated || commit_time <= kSlowCommitTime)
+    return std::nullopt;
+  const TimePoint end = *last_cut_time_ + kIntervalPerSlowCommitTime * commit_time;
+  return now < end ? std::optional(end) : std::nullopt;
 }
 
 void VerificationRound::OnCutReply(const pb::ShardReply& reply) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "shard/coordination/shard_caller.h"
@@ -16,11 +17,14 @@ class VerificationRound {
     bool is_truncated = false;  // Due entries remain.
     Duration cut_time{};        // For up to this long, writes have waited.
     Duration scan_cost{};       // That of the slowest shard.
+    // If set, the round has ended before its cut, which would have held writes for too long.
+    std::optional<TimePoint> deferral_end;
   };
 
-  // `max_location_counts` has a limit for each shard. `done` must destroy the round.
+  // `max_location_counts` has a limit for each shard. Without `last_cut_time`, the cut is never
+  // deferred. `done` must destroy the round.
   VerificationRound(const ShardContext& context, const std::vector<uint64_t>& max_location_counts,
-                    std::function<void(Summary)> done);
+                    std::optional<TimePoint> last_cut_time, std::function<void(Summary)> done);
 
  private:
   using ReplyHandler = std::function<void(ShardId, const pb::VerificationReply&)>;
@@ -30,6 +34,7 @@ class VerificationRound {
   // Repeats the call while its reply is pending.
   void CallShard(ShardId shard, pb::VerificationRequest request, ReplyHandler handler);
   void OnBegun(ShardId shard, const pb::VerificationReply& reply);
+  std::optional<TimePoint> FindDeferralEnd() const;
   void OnCutReply(const pb::ShardReply& reply);
   void OnScanned(ShardId shard, const pb::VerificationReply& reply);
   void FinishPages();
@@ -38,6 +43,9 @@ class VerificationRound {
   void Complete();
 
   const ShardContext& context_;
+  const TimePoint start_time_;
+  const std::optional<TimePoint> last_cut_time_;
+  bool has_writes_ = false;
   std::function<void(Summary)> done_;
   Summary summary_;
   pb::VerificationRequest::Scan scan_;

@@ -69,6 +69,8 @@ pb::ShardReply VerificationService::AnswerPoll() {
     const Duration busy_time = context_.loop.GetBusyTime();
     loop_utilization_ = ToSeconds(busy_time - std::exchange(sampled_busy_time_, busy_time)) /
                         ToSeconds(now - std::exchange(sample_time_, now));
+    const uint64_t write_count = context_.metrics.write_count;
+    has_recent_writes_ = std::exchange(sampled_write_count_, write_count) != write_count;
   }
   const ReplicaContext& node = context_.node;
   const uint64_t due_end = ComputeDueEnd(context_);
@@ -100,6 +102,7 @@ void VerificationService::Begin(const pb::VerificationRequest::Begin& request,
     if (result.outcome() != pb::ShardReply::OK) return respond(result);
     pb::ShardReply reply;
     reply.mutable_verification()->mutable_begun()->set_id(begin.id());
+    reply.mutable_verification()->set_is_busy(has_recent_writes_);
     ListPages(request, begin.due_end(), *reply.mutable_verification());
     respond(reply);
   });

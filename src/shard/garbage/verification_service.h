@@ -46,7 +46,9 @@ class VerificationService {
   Timer expiry_timer_;  // Of `scan_`.
   TimePoint sample_time_ = context_.loop.Now();
   Duration sampled_busy_time_ = context_.loop.GetBusyTime();
+  uint64_t sampled_write_count_ = context_.metrics.write_count;
   double loop_utilization_ = 0;
+  bool has_recent_writes_ = false;
   CallbackGuard guard_;
 };
 

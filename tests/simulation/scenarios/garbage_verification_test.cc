@@ -1,5 +1,7 @@
 // A shard delivers a location only if a cut after its delay had no holder of it.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/garbage_fixture.h"
 #include "simulation/scenarios/open_loop_load.h"
 
@@ -201,6 +203,55 @@ TEST_F(GarbageVerificationTest, BusyClusterVerifiesOnceInFiveSeconds) {
   });
   EXPECT_LT(test_.simulator().Now() - start_time, 1s);
   test_.simulator().RunFor(10s);  // The reads end.
+}
+
+// Each cut holds the writes of all shards until the slow one has committed.
+TEST_F(GarbageVerificationTest, SlowShardSpacesTheCutsWhileClientsWrite) {
+  VisitReplicas(test_.cluster(), [&](size_t index, raft::Group&, const Replica& replica) {
+    if (replica.state().shard() != 3) return;
+    auto& conditions = test_.cluster().GetMachine(index).GetDisk().GetConditions();
+    conditions.min_latency = conditions.max_latency = 40ms;
+  });
+  std::set<uint64_t> verified_ends;
+  uint64_t object = 0;
+  for (const TimePoint end = test_.simulator().Now() + 7s; test_.simulator().Now() < end;) {
+    ReleaseObjects("/a", {++object});
+    StartRead();
+    test_.simulator().RunFor(50ms);
+    verified_ends.insert(GetQueue(2).header().verified_end());
+  }
+  verified_ends.erase(0);
+  EXPECT_THAT(verified_ends, testing::SizeIs(1));
+  test_.simulator().RunFor(2500ms);
+  EXPECT_EQ(GetQueue(2).header().verified_end(), object);
+  test_.simulator().RunFor(10s);  // The reads end.
+}
+
+// A known issue: each suspension, as of an import, aborts the running verification.
+TEST_F(GarbageVerificationTest, SuspensionsInShortSuccessionStopNoDelivery) {
+  ReleaseObjects("/a", {1});
+  for (int count = 0; count < 200; ++count) {
+    StartRead();
+    test_.simulator().RunFor(3ms);
+    SetSuspension(true);
+    SetSuspension(false);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(delivered_.empty()), "delivered_");
+  test_.simulator().RunFor(10s);  // The reads end.
+}
+
+// A known issue: a holder that loses a location as a kept one does not queue it again.
+TEST_F(GarbageVerificationTest, KeptLocationWhoseNewOwnerIsGoneDoesNotLeak) {
+  Create("/b/old", {1});
+  ReleaseObjects("/a", {1});
+  EXPECT_THAT(DrainGarbage(/*held_count=*/1), IsEmpty());
+  EXPECT_EQ(test_.Wait(StartCall([](auto& client, const auto& done) {
+    client.Update("/b/old", {.locations = MakeLocations({2}), .kept_locations = MakeLocations({1})},
+                  done);
+  })),
+            kOk);
+  const Objects objects = DrainGarbage();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(objects, ElementsAre(1)), "objects");
 }
 
 // The parameters are the phase, and the shard whose leader loses power in it.
