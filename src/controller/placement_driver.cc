@@ -112,9 +112,11 @@ void PlacementDriver::RestoreLeader(const pb::GroupRecord& group) {
   if (target == last.node && now < last.lost_at + last.return_delay) return;
   TransferBackoff& backoff =
       backoffs_.try_emplace(group.id(), TransferBackoff{now, now}).first->second;
-  const bool is_declined = absl::c_linear_search(
-      tracker_.reports().FindNode(target)->report.replica_problems().groups_declining_leadership(),
-      group.id());
+  // A leader declines while it sends a snapshot. Only it knows whether a learner is receiving one.
+  const auto& problems = tracker_.reports().FindNode(target)->report.replica_problems();
+  const bool is_declined =
+      !group.observed().learners().empty() ||
+      absl::c_linear_search(problems.groups_declining_leadership(), group.id());
   if (std::exchange(backoff.is_declined, is_declined) && !is_declined) backoff = {now, now};
   if (now < backoff.next_attempt) return;
   if (now > backoff.next_attempt + kTransferBackoffLifetime) backoff.first_attempt = now;

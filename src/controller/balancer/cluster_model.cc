@@ -164,6 +164,7 @@ void ClusterModel::AddShards() {
         std::ssize(shard.replicas) == group->observation().voters_size() &&
         shard.replicas.size() >=
             std::min<size_t>(input_.map.settings().replica_count(), nodes_.size());
+    shard.has_learner = !group->observation().learners().empty();
     shard.summary = &group->summary();
     shard.report = &FindShardLoad(input_.reports, shard.leader->id, id);
   }

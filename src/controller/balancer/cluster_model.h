@@ -64,6 +64,7 @@ class ClusterModel {
     NodeId preferred_leader = kNoNode;
     NodeId desired_leader = kNoNode;  // Differs from that while there is an override.
     bool has_all_replicas = false;
+    bool has_learner = false;
     const pb::ShardSummary* summary = nullptr;
     const pb::ShardLoad* report = nullptr;  // The leader's.
     ResourceUsage usage;

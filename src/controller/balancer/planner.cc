@@ -160,6 +160,8 @@ Candidate FindBestLeader(PlanningRound& round, const Shard& shard) {
   Candidate best;
   // Placement is already moving the leadership.
   if (shard.leader->id != shard.desired_leader) return best;
+  // The leader keeps its role while it sends a snapshot, whose load would move with the role.
+  if (shard.has_learner) return best;
   for (Node* node : shard.replicas) {
     if (node != shard.leader && node->can_lead && !round.HasRecentlyLed(*node, shard)) {
       best.KeepBetter({.gain = EvaluateLeaderChange(round.model(), shard, *node), .leader = node});

@@ -45,8 +45,8 @@ enum class MessageType : uint8_t {
   kRemoval = 12,
   // `nonce` names the transfer; `payload` is block `sequence`, of which 0 is the header. With
   // kReplyRequested, it is probe number `index`, and has no payload. `commit_index` is the size of
-  // the
-  // state in memory, in bytes.
+  // the state in memory, in bytes. With the header, `position` is the base of the leader's log,
+  // which continues any state from there on. If it is 0, only this snapshot is known to suffice.
   kSnapshotBlock = 13,
   // Echoes `nonce` and `index`. The blocks up to `sequence` are stored, and `commit_index` blocks
   // have

@@ -203,6 +203,11 @@ void HostedReplica::StepTowardVoters(const std::vector<NodeId>& voters,
 }
 
 void HostedReplica::TransferLeadership(NodeId target) {
+  // The log of `target` may have been compacted past the snapshot, which would restart it.
+  if (target != kNoNode && snapshots_.IsSending()) {
+    RIDGEWAY_COVER("raft.handover_refused_during_snapshot");
+    return;
+  }
   if (Leader* leader = UpdateConsensus().GetLeader()) leader->TransferLeadership(target);
 }
 

@@ -30,6 +30,12 @@ constexpr int kFollowerTimeoutCount = 40;
 // A leader repeats a refused snapshot after one election timeout.
 constexpr int kOfferTimeoutCount = 8;
 
+// A reception that has had no block for this many election timeouts yields to the leader's offer.
+constexpr int kReceptionTimeoutCount = 8;
+
+// A fault that outlasts the leadership by this time slows a transfer more than its restart does.
+constexpr Duration kMaxFaultySendingTime = 10s;
+
 // A snapshot on an idle disk delays nothing, and shortens the next restart.
 constexpr double kIdleRatioDivisor = 8;
 
@@ -43,12 +49,6 @@ Status CheckLoadedPosition(const ReplicaState& state, LogPosition position) {
     return Status(ErrorCode::kCorruption, "the snapshot is of an earlier incarnation of the group");
   }
   return Status();
-}
-
-// Empty unless `block` is the header.
-MembershipRecord ReadHistory(const Message& block) {
-  if (block.sequence != 0) return {};
-  return DecodeSnapshotHeader(block.payload, block.group).value_or(SnapshotHeader()).membership;
 }
 
 }  // namespace
@@ -181,6 +181,9 @@ void ReplicaSnapshots::StartWrite() {
 void ReplicaSnapshots::Tick(bool is_pinning) {
   store_.Tick();
   UpdateSuspension();
+  const bool is_faulty_follower =
+      host_.avoids_leadership && state_.leader != kNoNode && state_.leader != state_.self;
+  faulty_time_ = is_faulty_follower ? faulty_time_ + host_.options.tick_interval : 0ns;
   peak_state_bytes_ = std::max(peak_state_bytes_, GetStateBytes());
   pinned_peak_bytes_ = std::max(pinned_peak_bytes_, GetStateBytes());
   RequestSnapshotIfDue();
@@ -264,10 +267,10 @@ void ReplicaSnapshots::LimitSuspendedLeadership() {
 // deadline too, the entries stay for as long as they are the shorter transfer.
 bool ReplicaSnapshots::ShouldDelayCompaction(bool is_pinning) {
   Leader* leader = consensus_.GetLeader();
-  if (leader == nullptr || (is_pinning && host_.log->IsDiskNearlyFull()) ||
-      (senders_.empty() && !leader->GetReplicator().IsEntryNeeded(pending_base_->position.index))) {
-    return false;
-  }
+  const bool is_entry_needed =
+      IsSending() ||
+      (leader != nullptr && leader->GetReplicator().IsEntryNeeded(pending_base_->position.index));
+  if (!is_entry_needed || (is_pinning && host_.log->IsDiskNearlyFull())) return false;
   return host_.loop.Now() < compaction_deadline_ ||
          (!is_pinning && GetLogFillRatio(static_cast<double>(GetStateBytes())) < 1);
 }
@@ -276,7 +279,11 @@ void ReplicaSnapshots::SendTo(NodeId peer) {
   // A suspended replica has the state at its applied index, from which its log continues.
   RIDGEWAY_CHECK(HasState() || is_suspended_);
   CancelObsoleteTransfers();
-  sending_term_ = consensus_.GetLeader() == nullptr ? 0 : state_.term;
+  if (const auto running = senders_.find(peer);
+      running != senders_.end() && running->second.GetIndex() >= state_.log.GetBase().index) {
+    RIDGEWAY_COVER("raft.transfer_continued_in_later_term");
+    return;
+  }
   senders_.erase(peer);
   const bool sends_file = file_recipients_.erase(peer) > 0 && file_header_;
   const SnapshotHeader header = sends_file ? *file_header_ : DescribeAppliedState();
@@ -288,6 +295,7 @@ void ReplicaSnapshots::SendTo(NodeId peer) {
                  : state_machine_.PinSnapshot(),
       [this, peer, state_bytes = sends_file ? saved_state_bytes_ : GetStateBytes()](Message block) {
         block.commit_index = state_bytes;
+        if (block.sequence == 0) block.position = GetRequiredPosition(peer);
         SendBulk(peer, block);
       },
       [this, peer](LogIndex index) {
@@ -299,27 +307,49 @@ void ReplicaSnapshots::SendTo(NodeId peer) {
       });
 }
 
-bool ReplicaSnapshots::IsTransferObsolete(NodeId peer) {
-  if (state_.conditions.is_state_mismatched) return true;
-  if (sending_term_ == 0) return state_.leader != kNoNode;
+// Returns the `position` of a kSnapshotBlock that is a header.
+LogPosition ReplicaSnapshots::GetRequiredPosition(NodeId peer) {
   Leader* leader = consensus_.GetLeader();
-  if (leader == nullptr || state_.term != sending_term_) return true;
-  const Progress* follower = leader->GetReplicator().FindFollower(peer);
-  return follower == nullptr ||
-         host_.loop.Now() >
-             follower->reply_time + kFollowerTimeoutCount * host_.options.election_timeout;
+  const Progress* follower =
+      leader == nullptr ? nullptr : leader->GetReplicator().FindFollower(peer);
+  if (follower == nullptr || follower->has_unreadable_entries) return {};
+  return state_.log.GetBase();
+}
+
+bool ReplicaSnapshots::IsTransferObsolete(NodeId peer, const SnapshotSender& sender) {
+  if (state_.conditions.is_state_mismatched || state_.HasDiverged() ||
+      GetIncarnation(state_.term) != GetIncarnation(sending_term_)) {
+    return true;
+  }
+  // A repeated header would cancel the reception of the new leader's snapshot.
+  if (!sender.IsHeaderAcknowledged() &&
+      (state_.term != sending_term_ || state_.leader != sending_leader_)) {
+    return true;
+  }
+  // The pinned pages would stay in memory beside the new state.
+  if (store_.FindIncomingHeader() != nullptr) return true;
+  if (Leader* leader = consensus_.GetLeader()) {
+    const Progress* follower = leader->GetReplicator().FindFollower(peer);
+    return follower == nullptr ||
+           host_.loop.Now() >
+               follower->reply_time + kFollowerTimeoutCount * host_.options.election_timeout;
+  }
+  return !HasSnapshotState() || faulty_time_ >= kMaxFaultySendingTime ||
+         (state_.leader != kNoNode &&
+          (state_.leader == peer || !IsMember(state_.GetMembership(), peer)));
 }
 
 void ReplicaSnapshots::CancelObsoleteTransfers() {
   std::erase_if(senders_, [&](const auto& sender) {
-    if (!IsTransferObsolete(sender.first)) return false;
+    if (!IsTransferObsolete(sender.first, sender.second)) return false;
     // Otherwise the leader would start no other transfer to that follower in its term.
-    if (Leader* leader = consensus_.GetLeader();
-        leader != nullptr && state_.term == sending_term_) {
+    if (Leader* leader = consensus_.GetLeader()) {
       leader->GetReplicator().FinishSnapshot(sender.first, /*index=*/0);
     }
     return true;
   });
+  sending_term_ = state_.term;
+  sending_leader_ = state_.leader;
 }
 
 // A replica without its state cannot lead, and its log may be too long for any other candidate.
@@ -360,19 +390,55 @@ void ReplicaSnapshots::HandleMessage(NodeId sender, const Message& message) {
     if (transfer != senders_.end()) transfer->second.HandleReply(message);
   } else if (message.type == MessageType::kSnapshotRequest) {
     HandleRequest(sender, message);
-  } else if (message.term >= state_.term &&
-             consensus_.PrepareToDiscardEntries(sender, message.term, ReadHistory(message))) {
-    consensus_.AdoptTerm(message.term);  // A leader of an earlier term may contradict the snapshot.
-    const LogIndex min_index =
-        std::max(state_.conditions.applied_index + 1, state_.log.GetBase().index);
-    const bool is_refused = message.sequence == 0 && !HasMemoryForState(message.commit_index);
-    if (message.sequence == 0) {
-      refused_state_bytes_ = is_refused ? message.commit_index : 0;
-      last_offer_time_ = host_.loop.Now();
-    }
-    store_.HandleBlock(sender, message,
-                       is_refused ? std::numeric_limits<LogIndex>::max() : min_index);
+  } else if (message.term >= state_.term) {
+    HandleBlock(sender, message);
   }
+}
+
+void ReplicaSnapshots::HandleBlock(NodeId sender, const Message& block) {
+  // During a reception, this replica may have committed entries of another history.
+  MembershipRecord history;
+  if (block.sequence == 0) {
+    history =
+        DecodeSnapshotHeader(block.payload, block.group).value_or(SnapshotHeader()).membership;
+  } else if (const SnapshotHeader* incoming = store_.FindIncomingHeader();
+             incoming != nullptr && store_.IsKnownTransfer(sender, block)) {
+    history = incoming->membership;
+  }
+  if (!consensus_.PrepareToDiscardEntries(sender, block.term, history)) return;
+  consensus_.AdoptTerm(block.term);  // A leader of an earlier term may contradict the snapshot.
+  if (block.sequence == 0) return HandleOffer(sender, block);
+  store_.HandleBlock(sender, block, /*min_index=*/0);
+}
+
+void ReplicaSnapshots::HandleOffer(NodeId sender, const Message& offer) {
+  // Without a reply, the leader repeats its offer, and pins no further state for that.
+  if (ShouldKeepReception(sender, offer)) {
+    RIDGEWAY_COVER("raft.reception_kept_in_later_term");
+    return;
+  }
+  // The leader's next heartbeat finds that its log continues this one.
+  const bool is_redundant = offer.position.index > 0 && !state_.conditions.needs_snapshot &&
+                            offer.position.index <= state_.commit_index &&
+                            !state_.ConflictsWith(offer.position);
+  const bool lacks_memory = !is_redundant && !HasMemoryForState(offer.commit_index);
+  refused_state_bytes_ = lacks_memory ? offer.commit_index : 0;
+  last_offer_time_ = host_.loop.Now();
+  const LogIndex min_index =
+      std::max(state_.conditions.applied_index + 1, state_.log.GetBase().index);
+  store_.HandleBlock(
+      sender, offer,
+      is_redundant || lacks_memory ? std::numeric_limits<LogIndex>::max() : min_index);
+  CancelObsoleteTransfers();
+}
+
+// True if another replica is sending a snapshot from which the log of `sender` continues.
+bool ReplicaSnapshots::ShouldKeepReception(NodeId sender, const Message& offer) const {
+  const SnapshotHeader* incoming = store_.FindIncomingHeader();
+  return incoming != nullptr && store_.GetIncomingSender() != sender && offer.position.index > 0 &&
+         offer.position.index <= incoming->position.index &&
+         GetIncarnation(incoming->position.term) == GetIncarnation(offer.term) &&
+         !store_.IsReceptionStalled(kReceptionTimeoutCount);
 }
 
 uint64_t ReplicaSnapshots::GetRefusedStateBytes() const {

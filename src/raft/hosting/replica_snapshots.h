@@ -92,10 +92,12 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
 
   void Tick(bool is_pinning);
 
+  // Starts a transfer, unless this leader's log continues one that an earlier term has started.
   void SendTo(NodeId peer);
+  bool IsSending() const { return !senders_.empty(); }
 
-  // Cancels the transfers of an ended leadership, and those to nodes that have left the group or
-  // stopped replying. A requested transfer ends once there is a leader.
+  // A transfer whose header was acknowledged outlives its term and its sender's leadership. Cancels
+  // the others when either ends, and those to nodes that have left the group or stopped replying.
   void CancelObsoleteTransfers();
 
   // Accepts kSnapshotRequest, kSnapshotBlock and kSnapshotReply.
@@ -123,7 +125,11 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   void UpdateSuspension();
   void LimitSuspendedLeadership();
 
-  bool IsTransferObsolete(NodeId peer);
+  bool IsTransferObsolete(NodeId peer, const SnapshotSender& sender);
+  LogPosition GetRequiredPosition(NodeId peer);
+  void HandleBlock(NodeId sender, const Message& block);
+  void HandleOffer(NodeId sender, const Message& offer);
+  bool ShouldKeepReception(NodeId sender, const Message& offer) const;
   void RequestSnapshotIfDue();
   void HandleRequest(NodeId sender, const Message& request);
 
@@ -148,8 +154,11 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   std::map<NodeId, SnapshotSender> senders_;
   uint64_t refused_state_bytes_ = 0;
   TimePoint last_offer_time_;
-  uint64_t sending_term_ = 0;  // 0 if `senders_` answer requests.
-  TimePoint request_time_;     // When a snapshot was last requested, or was expected without that.
+  // At the last call of CancelObsoleteTransfers.
+  uint64_t sending_term_ = 0;
+  NodeId sending_leader_ = kNoNode;
+  Duration faulty_time_{};  // The ticks for which this follower's node has avoided leaderships.
+  TimePoint request_time_;  // When a snapshot was last requested, or was expected without that.
   size_t request_count_ = 0;
   std::optional<SnapshotHeader> file_header_;  // Of an intact file.
   std::set<NodeId> file_recipients_;           // Their last transfer pinned too much memory.

@@ -36,6 +36,8 @@ class SnapshotSender {
 
   void HandleReply(const Message& reply);
 
+  LogIndex GetIndex() const { return index_; }
+  bool IsHeaderAcknowledged() const { return first_sequence_ > 0; }
   bool HasExceededMemoryLimit() const { return has_exceeded_memory_limit_; }
 
  private:

@@ -78,7 +78,7 @@ void SnapshotStore::Write(const SnapshotHeader& header, std::unique_ptr<Snapshot
 }
 
 void SnapshotStore::HandleBlock(NodeId sender, const Message& block, LogIndex min_index) {
-  const bool is_known = sender == reception_.sender && block.nonce == reception_.nonce;
+  const bool is_known = IsKnownTransfer(sender, block);
   if (!is_known && block.sequence == 0) {
     StartReception(sender, block, min_index);
   } else if (!is_known || (job_ != Job::kReceive && block.sequence >= reception_.stored_count)) {
@@ -91,12 +91,13 @@ void SnapshotStore::HandleBlock(NodeId sender, const Message& block, LogIndex mi
   }
 }
 
+bool SnapshotStore::IsReceptionStalled(int election_timeout_count) const {
+  return reception_.queued_count == 0 &&
+         loop_.Now() > reception_.block_time + election_timeout_count * options_.election_timeout;
+}
+
 void SnapshotStore::Tick() {
-  if (job_ == Job::kReceive && reception_.queued_count == 0 &&
-      loop_.Now() >
-          reception_.block_time + kSnapshotProgressTimeoutCount * options_.election_timeout) {
-    CancelJob();
-  }
+  if (job_ == Job::kReceive && IsReceptionStalled(kSnapshotProgressTimeoutCount)) CancelJob();
 }
 
 // A crash may bring back the file. It holds committed state, but perhaps of an earlier incarnation.

@@ -60,6 +60,20 @@ class SnapshotStore {
     return IsIdle() || IsWriting() ? 0 : reception_.state_bytes;
   }
 
+  // Returns the header of the snapshot that is being received, or null.
+  const SnapshotHeader* FindIncomingHeader() const {
+    return job_ == Job::kReceive ? &image_->GetHeader() : nullptr;
+  }
+
+  // True if `block` belongs to the present reception, or to the last one.
+  bool IsKnownTransfer(NodeId sender, const Message& block) const {
+    return sender == reception_.sender && block.nonce == reception_.nonce;
+  }
+
+  // Each requires FindIncomingHeader. A reception is stalled while it waits for its sender.
+  NodeId GetIncomingSender() const { return reception_.sender; }
+  bool IsReceptionStalled(int election_timeout_count) const;
+
   // For the start-up, since it blocks. Takes the file's size for GetIncomingStateBytes.
   void MeasureFile();
 

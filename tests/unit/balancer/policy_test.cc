@@ -200,6 +200,14 @@ TEST_P(PolicyTest, SaturatedHostLosesItsLeadershipForFiveMinutesAcrossAFailover)
   EXPECT_EQ(cluster_.GetLeader(3), 3);
 }
 
+TEST_P(PolicyTest, SaturatedHostKeepsItsLeadershipWhileTheShardHasALearner) {
+  const Trace trace = MakeUniformTrace(kCpu / 2);
+  cluster_.SetHasLearner(3, true);
+  cluster_.SetHost(3, {.core_share = 0.2});
+  cluster_.Replay(trace, 20s);
+  EXPECT_EQ(cluster_.GetLeader(3), 3);
+}
+
 TEST_P(PolicyTest, SaturatedHostThatDropsRequestsLosesItsLeadership) {
   cluster_.SetHost(3, {.core_share = 0.25, .received_share = 0.2});
   cluster_.Replay(MakeUniformTrace(kCpu / 2), 15s);

@@ -425,6 +425,7 @@ void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
     group.set_group(shard);
     group.mutable_observation()->set_leader(leader);
     *group.mutable_observation()->mutable_voters() = groups_[shard].target_voters();
+    if (has_learner_[shard]) group.mutable_observation()->add_learners(hosts_.size());
     pb::ShardSummary& summary = *group.mutable_summary();
     summary.set_can_import(std::ranges::count(migrations_, shard, &Migration::destination) == 0);
     summary.set_entry_count(std::llround(entry_counts[shard - kFirstShard]));

@@ -63,6 +63,7 @@ class TraceCluster {
   void SplitHotDirectory(const std::string& path);
   void AddNode();
   void SetLeader(ShardId shard, NodeId leader);
+  void SetHasLearner(ShardId shard, bool has_learner) { has_learner_[shard] = has_learner; }
   void SetMemoryLimit(NodeId node, uint64_t limit_bytes) { memory_limits_[node] = limit_bytes; }
   // The node after the shard's own serves `share` of its load.
   void SetFollowerShare(ShardId shard, double share) { follower_shares_[shard] = share; }
@@ -130,6 +131,7 @@ class TraceCluster {
   std::map<ShardId, TimePoint> election_times_;
   std::map<NodeId, uint64_t> memory_limits_;
   std::map<ShardId, double> follower_shares_;
+  std::map<ShardId, bool> has_learner_;
   std::vector<Migration> migrations_;
   std::unique_ptr<BalancerPolicy> policy_;
   PlanFunction plan_;  // Replaces `policy_` if set.
