@@ -5,6 +5,7 @@
 #include "base/path.h"
 #include "namespace/nesting.h"
 #include "namespace/quota.h"
+#include "namespace/release_owner.h"
 
 namespace ridgeway {
 
@@ -110,12 +111,13 @@ void RenamePartitions(Namespace& name_space, std::string_view old_prefix,
 }
 
 void DestroyPartitions(Namespace& name_space, std::string_view prefix, bool queues_garbage) {
+  const EntryId owner = FindReleaseOwner(name_space, prefix);
   for (Partition* partition : name_space.partitions().FindBelow(prefix)) {
     name_space.store().AddGarbage(
         !queues_garbage || IsBugInjected("destroyed_partition_leaks_locations")
             ? GarbageKind::kRemoved
             : GarbageKind::kReleased,
-        {partition->directory_key, partition->range});
+        {partition->directory_key, partition->range}, owner);
     name_space.ExtractPartition(*partition);
   }
 }

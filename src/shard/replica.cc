@@ -10,6 +10,7 @@
 #include "shard/coordination/call_encoding.h"
 #include "shard/coordination/history_check.h"
 #include "shard/cut/cut_store.h"
+#include "shard/garbage/release_tracker.h"
 #include "shard/heap_compactor.h"
 #include "shard/load/load_tracker.h"
 #include "shard/load/slowdown_detector.h"
@@ -131,13 +132,10 @@ struct Replica::Components {
   void ApplyClientWrite(const WriteBatchReader::Write& write, const WriteBatchHeader& header) {
     const auto& [request, encoded, slot, destination, credential] = write;
     ++metrics.applied_write_count;
-    const uint64_t first_sequence = GetGarbageHeader().next_sequence();
+    const ReleaseTracker releases(state);
     const AppliedWrite applied = ApplyWrite(state, request, header, &slot, destination, credential);
-    if (GetGarbageHeader().next_sequence() != first_sequence && applied.partition != nullptr &&
-        applied.partition->quota) {
-      state.garbage_attribution.AddRelease(applied.partition->directory_id, first_sequence,
-                                           GetGarbageHeader());
-    }
+    if (applied.partition != nullptr && releases.HasReleases() && applied.partition->quota)
+      releases.AttributeReleases(applied.partition->directory_id);
     if (!leader) return;
     if (destination.transaction != 0) {
       leader->renames.Close(destination, applied.committed_destination);

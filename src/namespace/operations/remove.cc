@@ -2,6 +2,7 @@
 #include "base/injected_bug.h"
 #include "namespace/directory_change.h"
 #include "namespace/operations/write_executor.h"
+#include "namespace/release_owner.h"
 #include "namespace/shared_files.h"
 #include "namespace/trash.h"
 
@@ -69,8 +70,12 @@ WriteOutcome WriteExecutor::RemoveDirectory(const Request& request,
   }
   if (has_children) {
     const bool queues_garbage = name_space_.store().garbage_queue().is_enabled();
-    name_space_.DiscardChildren(partition, children,
-                                queues_garbage ? GarbageKind::kReleased : GarbageKind::kRemoved);
+    const GarbageKind kind = queues_garbage ? GarbageKind::kReleased : GarbageKind::kRemoved;
+    if (&partition == &name_space_.GetTrashRoot()) {  // It has no quota, and never migrates.
+      name_space_.store().AddGarbage(kind, {children}, FindReleaseOwner(name_space_, source_.path));
+    } else {
+      name_space_.DiscardChildren(partition, children, kind);
+    }
   }
   name_space_.EraseEntry(source_);
   return Finish(ErrorCode::kOk);

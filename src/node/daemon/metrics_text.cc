@@ -185,6 +185,8 @@ void AddShardMetrics(const NodeMetrics::Group& shard, MetricList& list) {
            "Memory of the open cuts, with the old versions of changed entries.");
   list.Add("garbage_locations", summary.garbage_location_count(),
            "Locations in the garbage queue.");
+  list.Add("sweep_candidates", summary.sweep_candidate_count(),
+           "Released locations of shared files that wait for a sweep.");
   list.Add("quotas", summary.quota_count(), "Quotas that the shard stores.");
   list.Add("full_quotas", summary.full_quota_count(), "Those of them that have reached a limit.");
   list.Add("state_bytes", summary.memory_bytes(), "Memory of this replica's state.");

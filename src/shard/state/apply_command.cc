@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "protocol/change_history.h"
+#include "shard/garbage/release_tracker.h"
 
 namespace ridgeway {
 namespace {
@@ -108,13 +109,16 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
     case pb::ShardCommand::kRaiseIdBase:
       state.name_space.RaiseIdBase(command.raise_id_base());
       break;
-    case pb::ShardCommand::kReclaimEntryCount:
+    case pb::ShardCommand::kReclaimEntryCount: {
+      const ReleaseTracker releases(state);
       state.name_space.store().Reclaim(
           command.reclaim_entry_count(), [&](EntryId owner, uint64_t first_sequence) {
             state.garbage_attribution.AddRelease(owner, first_sequence,
                                                  state.name_space.store().garbage_queue().header());
+            releases.AttributeCandidates(owner);
           });
       break;
+    }
     case pb::ShardCommand::kRaiseMaxKnownShard:
       state.max_known_shard = std::max(state.max_known_shard, command.raise_max_known_shard());
       break;
@@ -131,8 +135,12 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
       break;
     case pb::ShardCommand::kPurgeTrashNumber:
       return ApplyPurgeTrash(state, command.purge_trash_number());
-    case pb::ShardCommand::kGarbage:
-      return ApplyGarbageCommand(state, command.garbage());
+    case pb::ShardCommand::kGarbage: {
+      const ReleaseTracker releases(state);
+      CommandResult result = ApplyGarbageCommand(state, command.garbage());
+      releases.AttributeSweptCandidates();
+      return result;
+    }
     case pb::ShardCommand::kQuota:
       return ApplyQuotaCommand(state, command.quota());
     case pb::ShardCommand::kReleaseResults:

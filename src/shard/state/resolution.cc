@@ -9,6 +9,7 @@
 #include "namespace/quota.h"
 #include "namespace/shared_files.h"
 #include "namespace/trash.h"
+#include "shard/garbage/release_tracker.h"
 #include "shard/state/apply_command.h"
 #include "shard/state/change_recording.h"
 #include "shard/state/quota_ceiling.h"
@@ -49,12 +50,11 @@ void CommitDestination(ShardState& state, const pb::DestinationIntent& destinati
   if (slot.exists) name_space.EraseEntry(slot);
   if (slot.exists && queues_garbage && !IsBugInjected("rename_leaks_replaced_locations")) {
     RIDGEWAY_COVER("garbage.released_by_transaction");
-    const pb::GarbageQueueHeader& queue = name_space.store().garbage_queue().header();
-    const uint64_t first_sequence = queue.next_sequence();
+    const ReleaseTracker releases(state);
     name_space.store().QueueLocations(slot.entry.attributes,
                                       GetMovedEntry(destination.entries()).attributes.locations);
     if (const Partition& partition = *slot.parent.partition; partition.quota) {
-      state.garbage_attribution.AddRelease(partition.directory_id, first_sequence, queue);
+      releases.AttributeReleases(partition.directory_id);
     }
   }
   name_space.ObserveVersion(destination.version_clock());

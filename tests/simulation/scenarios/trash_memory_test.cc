@@ -370,6 +370,21 @@ TEST_F(QuotaGarbageTest, WritesResumeAfterTheCollection) {
   EXPECT_EQ(ReplaceLocations(20), kOk);
 }
 
+TEST_F(QuotaGarbageTest, QuotaLimitsTheCandidatesOfSharedFiles) {
+  EnableQueue(24h);
+  ASSERT_EQ(test_.Wait(test_.StartOnLoop([](AsyncClient& client, const auto& done) {
+    client.Create("/team/file", {.replace = true, .attributes = {.is_shared = true}},
+                  [done](const auto& entry) { done(entry.code()); });
+  })),
+            kOk);
+  EXPECT_EQ(ReplaceLocations(500), kNoSpace);
+  VisitReplicas(test_.cluster(), [](size_t, raft::Group&, const Replica& replica) {
+    EXPECT_EQ(replica.GetSummary().garbage_location_count(), 0);
+  });
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/other")), kOk);
+  EXPECT_EQ(CreateLargeFiles("/live", 50), 0);
+}
+
 // The first parameter is true if each rename replaces a file, and false if a delete follows it.
 class StagedGarbageTest : public QuotaGarbageTest,
                           public testing::WithParamInterface<std::tuple<bool, bool>> {};
@@ -450,7 +465,6 @@ TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfRemovedPartitions) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, kOk), "create_code");
 }
 
-// A known issue: a tree in the trash is in no partition with a quota.
 TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfPurgedTrees) {
   EnableQueue(24h);
   for (int count = 0; count < 200 && CreateLargeFiles("/team/tree", 8) == 0; ++count) {
@@ -459,9 +473,7 @@ TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfPurgedTrees) {
     test_.simulator().RunFor(500ms);
     if (test_.Wait(test_.StartCreate(fmt::format("/probe-{}", count))) != kOk) break;
   }
-  const ErrorCode create_code = test_.Wait(test_.StartCreate("/other"));
-  ASSERT_THAT(create_code, testing::AnyOf(kOk, kNoSpace));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, kOk), "create_code");
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/other")), kOk);
 }
 
 // A known issue: no quota counts the trash.

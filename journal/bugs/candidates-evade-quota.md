@@ -1,0 +1,14 @@
+# Sweep candidates and purged trees counted for no quota
+
+**Found by** a model as tester, in a round on resource limits against release 0.3.0. The case of purged trees was a known issue.
+
+**How it showed.** A team with a quota of 1,000 entries replaced the 200 files of a clone again and again. Within a minute 7.7 million candidates filled all nodes, and another team's first create got `no_space`. No metric counted them.
+
+**Cause.** A replica attributed only the growth of the garbage queue to a partition, and not that of the candidate queue. A purge happens in the trash's partition, which has no quota.
+
+**Fix.** `ReleaseTracker` attributes both queues, and a sweep passes the candidates' shares on to the locations that it queues. A purged or removed tree is attributed to the local partition that had its entry. `ridgeway_sweep_candidates` counts candidates.
+
+**Still open.** The attribution is not replicated, and belongs to a partition of the queueing shard. So it misses a shard that has no partition below the quota, and the trash itself counts for nobody.
+The one rule that would cover them, "purge or refuse first the team that holds most", needs an owner that is stored with each tree and each run of locations. It was not attempted.
+
+**Tests.** `QuotaGarbageTest.QuotaLimitsTheCandidatesOfSharedFiles`, `QuotaGarbageTest.QuotaLimitsTheLocationsOfPurgedTrees`, `GarbageAttributionTest`.
