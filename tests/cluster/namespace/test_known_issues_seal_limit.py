@@ -1,0 +1,37 @@
+"""Each seal is a partition, of which a shard has a limited number."""
+
+import errno
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import ridgeway
+
+MAX_PARTITION_COUNT = 3072
+
+
+class SealRefusedError(Exception):
+    pass
+
+
+def try_seal_new_directory(client, path):
+    client.mkdir(path)
+    try:
+        client.seal_tree(path)
+    except OSError as error:
+        assert error.errno == errno.ENOSPC
+        return False
+    return True
+
+
+@pytest.mark.xfail(strict=True, raises=SealRefusedError, reason="no quota counts seals")
+def test_seals_of_one_team_leave_partitions_for_others(create_cluster):
+    cluster = create_cluster(node_count=1)
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        for team_path in ("/first", "/second"):
+            client.mkdir(team_path)
+            client.set_quota(team_path, entries=10_000)
+        with ThreadPoolExecutor(16) as executor:
+            list(executor.map(lambda index: try_seal_new_directory(client, f"/first/{index}"),
+                              range(MAX_PARTITION_COUNT)))
+        if not try_seal_new_directory(client, "/second/version"):
+            raise SealRefusedError
