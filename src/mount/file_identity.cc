@@ -25,7 +25,7 @@ bool IsSameNode(const Entry& first, const Entry& second) {
   if (first.attribute_block == second.attribute_block) return true;
   const Attributes first_attributes = first.GetAttributes();
   const Attributes second_attributes = second.GetAttributes();
-  return first_attributes.layout == second_attributes.layout &&
+  return (first.locations.empty() || first_attributes.layout == second_attributes.layout) &&
          first_attributes.link_target == second_attributes.link_target;
 }
 

@@ -85,6 +85,8 @@ class FileModel:
             self.stored = version.data
         self.identity = version.identity = next(self.identities) if self.stored else 0
         version.published = version.data
+        for other in next(each for each in self.versions if version in each):
+            other.is_current &= other.identity == self.identity
         for descriptor in self.list_descriptors(version):
             descriptor.has_changes = False
         version.changes, version.is_overwrite = set(), False
