@@ -55,7 +55,7 @@ FileSystem::FileSystem(EventLoop& loop, AsyncClient& client, Host& host, ObjectS
       host_(host),
       store_(store),
       options_(std::move(options)),
-      nodes_(host, options_.max_cached_names),
+      nodes_(loop, host, options_.max_cached_names),
       calls_(loop, client, options_.root_path) {}
 
 Async<Status> FileSystem::LoadRoot() {

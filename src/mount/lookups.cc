@@ -198,6 +198,9 @@ NodeInfo FileSystem::Describe(const Node& node) const {
                                  (loop_.Now() - node.refreshed_at));
   NodeInfo info{
       .id = node.id, .name_ttl = ttl, .attribute_ttl = is_directory ? ttl : ttl + kLookupLifetime};
+  // The kernel marks its attributes as valid before it has stored them, and `stat` takes no lock.
+  // So until it has the new ones, each call must use those of its own request.
+  if (node.changed_at && loop_.Now() - *node.changed_at < kLookupLifetime) info.attribute_ttl = 0s;
   struct stat& result = info.attributes;
   uint64_t size = node.file ? node.file->draft.size() : node.entry.size;
   if (attributes.link_target) {

@@ -32,6 +32,7 @@ struct Node {
   std::string name;
   Entry entry;             // As the service last returned it.
   TimePoint refreshed_at;  // The start of the last lookup that confirmed or refuted `entry`.
+  std::optional<TimePoint> changed_at;  // When a file's `entry` last changed.
 
   uint64_t kernel_reference_count = 0;
   bool is_attached = false;     // It is what its parent has under `name`.

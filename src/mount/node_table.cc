@@ -5,8 +5,8 @@
 
 namespace ridgeway::mount {
 
-NodeTable::NodeTable(Host& host, size_t max_node_count)
-    : host_(host), max_node_count_(max_node_count) {
+NodeTable::NodeTable(EventLoop& loop, Host& host, size_t max_node_count)
+    : loop_(loop), host_(host), max_node_count_(max_node_count) {
   const auto root = std::make_shared<Node>();
   root->id = kRootNodeId;
   root->entry.type = EntryType::kDirectory;
@@ -65,6 +65,7 @@ void NodeTable::Forget(NodeId id, uint64_t reference_count) {
 void NodeTable::SetEntry(Node& node, Entry entry) {
   if (!entry.is_directory() && entry != node.entry) {
     node.change_sequence = ++sequence_;
+    node.changed_at = loop_.Now();
     host_.InvalidateAttributes(node.id);
   }
   node.entry = std::move(entry);

@@ -17,7 +17,7 @@ namespace ridgeway::mount {
 // were looked up longest ago, and each such directory once it has no children.
 class NodeTable {
  public:
-  NodeTable(Host& host, size_t max_node_count);
+  NodeTable(EventLoop& loop, Host& host, size_t max_node_count);
 
   size_t size() const { return nodes_.size(); }
   const NodePointer& Get(NodeId id) const;
@@ -57,6 +57,7 @@ class NodeTable {
   void AddToEvictionOrder(Node& node);
   void EvictOldestNodes();
 
+  EventLoop& loop_;
   Host& host_;
   const size_t max_node_count_;
   absl::flat_hash_map<NodeId, NodePointer> nodes_;

@@ -278,6 +278,21 @@ TEST(FileSystemTest, LatePublicationAdvancesATimeThatWasReported) {
   EXPECT_GE(mount.Run(mount->GetMetadata(node))->attributes.st_mtime, reported_s + 2);
 }
 
+TEST(FileSystemTest, KernelCachesNoAttributesThatHaveJustChanged) {
+  Scenario scenario;
+  scenario.Create("/file");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store);
+  SimulatedMount other(scenario, store);
+  const NodeId file = mount.Find(kRootNodeId, "file");
+  ASSERT_TRUE(
+      other.Run(other->ChangeMetadata(other.Find(kRootNodeId, "file"), {{.mode = 0600}})).ok());
+  EXPECT_EQ(mount.Run(mount->Lookup(kRootNodeId, "file"))->attribute_ttl, 0s);
+  EXPECT_EQ(mount.Run(mount->GetMetadata(file))->attribute_ttl, 0s);
+  scenario.simulator().RunFor(1s);
+  EXPECT_GT(mount.Run(mount->Lookup(kRootNodeId, "file"))->attribute_ttl, 0s);
+}
+
 TEST(FileSystemTest, ConflictsOfAnAppendRepeatNoCopy) {
   Scenario scenario;
   scenario.Create("/log");
