@@ -146,6 +146,7 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
   // A partial backup lacks the attributes of the directories on its skipped shards.
   const bool has_all_shards = !backup.metadata() || backup.metadata()->skipped_shards().empty();
   options.removes_absent_attributes = has_all_shards;
+  if (scope.destination != scope.path) options.destination_path = scope.destination;
   options.acquire_fence = std::bind_front(&RestoreGuard::AcquireFence, &guard);
   options.on_write_result = [&](const EntryRecord& record, ErrorCode code) {
     const bool exists = code == ErrorCode::kOk || code == ErrorCode::kExists;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/output.h"
 #include "base/attribute_block.h"
 #include "base/errors.h"
 #include "base/path.h"
@@ -99,6 +100,10 @@ void DirectoryCreator::UpdateDirectory(const EntryRecord& record, const Entry& e
   if (IsRootPath(record.path) || (!options_.update && has_attributes))
     return tracker_.AddUnchangedDirectory(record);
   if (!options_.update && !entry.attribute_block.empty()) {
+    if (record.path == options_.destination_path) {
+      return PrintMessage(
+          fmt::format("warning: {} keeps its own attributes", QuoteText(record.path)));
+    }
     return tracker_.AddRecordFailure(
         record, Status(ErrorCode::kExists,
                        QuoteText(record.path) + " already exists with other attributes"));

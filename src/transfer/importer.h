@@ -23,6 +23,8 @@ struct ImportOptions {
   bool update = false;                  // Change the files that exist, instead of comparing them.
   LocationStates* locations = nullptr;  // Required by `update`, which frees none of them.
   bool removes_absent_attributes = false;  // Without `update`, such attributes are a difference.
+  // A directory that exists at this path keeps its own attributes, which are no difference.
+  std::string destination_path;
 
   // Returns the garbage fence for the next batch of writes, which may be empty. Its argument is
   // empty, or a fence with which writes have got version_mismatch; those are repeated if the result

@@ -74,6 +74,19 @@ def test_merge_reports_an_entry_with_other_attributes(cluster, directory, tmp_pa
     assert f'"{directory}/{name}" already exists with other attributes' in errors
 
 
+def test_prepared_destination_keeps_its_attributes(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    client = ridgeway.Client(cluster.config_path, timeout=60)
+    client.mkdir("/source", mode=0o700)
+    client.create("/source/file")
+    cluster.run("backup", tmp_path / "backup")
+    client.mkdir("/restored", mode=0o750)
+    result = cluster.run("restore", tmp_path / "backup", "--path", "/source", "--to", "/restored")
+    assert '"/restored" keeps its own attributes' in result.stderr
+    assert client.lookup("/restored").mode == 0o750
+    assert [entry.name for entry in client.list("/restored")] == ["file"]
+
+
 def test_resume_after_a_killed_restore_marks_its_copies(create_cluster, tmp_path):
     cluster = create_cluster(node_count=1)
     client = ridgeway.Client(cluster.config_path, timeout=60)
