@@ -13,3 +13,6 @@
 A cut of a subtree does not have the entry of its root, which can be on another shard. The export looks the root up before and after it pins the cut, and starts again if the two differ.
 
 **Tests.** `tests/cluster/backup/test_restore_fidelity.py`, and the last three of `tests/cluster/imports/test_import_export.py`.
+
+**The root's line.** At first `export` printed it for every directory. That broke three of the testers' own scripts, which count the lines or read the first one, and so would have broken users' too.
+It now has a line only if it has attributes, which is when an import would lose something that guards access. The time of a root without attributes is not exported, as in 0.3.0.

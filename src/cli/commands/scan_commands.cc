@@ -177,7 +177,11 @@ Status RunFind(Session& session, const ScanArguments& arguments) {
 Status RunExport(Session& session, const ScanArguments& arguments) {
   std::optional<ProgressBar> progress;
   if (isatty(STDOUT_FILENO) == 0) progress.emplace("export", 0);
+  const Result<std::string> root_path =
+      NormalizePath(arguments.path);  // The scan reports an error.
   const auto format_entry = [&](std::string_view path, const Entry& entry, std::string& output) {
+    // An import creates such a root by itself.
+    if (entry.is_directory() && entry.attribute_block.empty() && path == *root_path) return;
     AppendEntryJson(path, entry, EntryDetail::kImportable, output);
     output += '\n';
     if (progress) progress->AddEntries(1);
@@ -224,7 +228,7 @@ void AddScanCommands(Command& root) {
       .AddText("--name", arguments->name_pattern, "Only names that match this shell pattern")
       .AddChoice("--type", arguments->type, {"file", "directory", "link", "f", "d", "l"},
                  "Only this type");
-  add_command("export", "Print a directory and everything below it as JSON Lines", RunExport);
+  add_command("export", "Print everything below a directory as JSON Lines", RunExport);
 }
 
 }  // namespace ridgeway

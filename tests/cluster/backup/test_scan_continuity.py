@@ -13,7 +13,7 @@ from release_fixture import INCOMPRESSIBLE_LOCATIONS, has_snapshot
 # The command buffers 256 pages, and each directory with such a long path needs its own.
 DIRECTORY_COUNT = 600
 LONG_SUFFIX = ("/" + "x" * 250) * 5
-LINE_COUNT = 1 + 7 * DIRECTORY_COUNT
+LINE_COUNT = 7 * DIRECTORY_COUNT
 
 
 def create_tree(cluster):

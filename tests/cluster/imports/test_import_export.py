@@ -163,6 +163,12 @@ def test_export_has_the_attributes_of_its_root(cluster, directory, file_count):
     assert cluster.export_entries(directory)[root["path"]] == root
 
 
+def test_export_omits_a_root_without_attributes(cluster, directory):
+    cluster.run("mkdir", f"{directory}/child")
+    lines = cluster.run("export", f"{directory}/.").stdout.splitlines()
+    assert [json.loads(line)["path"] for line in lines] == [f"{directory}/child"]
+
+
 def test_directory_with_other_attributes_is_an_error(cluster, directory):
     cluster.run("mkdir", f"{directory}/child", "--mode", "0777")
     line = encode_lines([{"path": f"{directory}/child/", "mode": 0o700}])

@@ -138,7 +138,7 @@ def test_mirror_removes_nothing_for_an_input_that_may_be_truncated(cluster, clie
 
 
 def test_export_of_an_empty_directory_is_known_to_be_complete(cluster, client):
-    client.mkdir("/empty")
+    client.mkdir("/empty", mode=0o755)  # Without attributes it has no line, and needs the count.
     exported = cluster.run("export", "/empty").stdout
     client.create("/empty/file")
     cluster.run("import", "-", "--mirror", "/empty", stdin=exported.encode())

@@ -66,9 +66,11 @@ def run_exporter(context: Context) -> None:
             output = run_program("ridgeway", "--config", context.cluster.config, command, root,
                                  "--timeout", 5)
             operation.returned_ns = time.monotonic_ns()
-            # The first line of an export is that of `root`, which `find` omits.
-            operation.entries = list(map(parse_entry, json.loads(output) if command == "find"
-                                         else map(json.loads, output.splitlines()[1:])))
+            records = (json.loads(output) if command == "find"
+                       else map(json.loads, output.splitlines()))
+            # An export has a line for `root` if that has attributes.
+            operation.entries = [parse_entry(record) for record in records
+                                 if record["path"] != root]
 
 
 def write_backup(context: Context, name: str, feed_root: str) -> bool:
