@@ -38,12 +38,14 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A cold client of a large cluster loads few bytes](design/cold-clients.md)
 - [One generator for all features and operator commands](design/combination-generator.md)
 - [Link-time and profile-guided optimization](design/compiler-optimization.md)
+- [A node measures the queue of its link (not merged)](design/congested-links.md)
 - [Nodes that share a core](design/core-sharing.md)
 - [The cost of the bug fixes since 95d95ac](design/cost-of-bug-fixes.md)
 - [The cost of the safety fixes after 0.2.0](design/cost-of-safety-fixes.md)
 - [CPU for each operation of `peak`](design/cpu-per-operation.md)
 - [Other credentials bypass a flood in the kernel](design/credential-fairness.md)
 - [A running client takes renewed credentials](design/credential-renewal.md)
+- [The memory of cuts, and scans during restarts](design/cut-memory.md)
 - [Dashboard and latency metrics](design/dashboard.md)
 - [Authenticating datagrams](design/datagram-security.md)
 - [Datagram size and reply amplification](design/datagram-size-and-amplification.md)
@@ -54,6 +56,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Judging a window against a bare echo](design/echo-round-trip.md)
 - [Entry tree: page format, allocator and lookup cost](design/entry-tree.md)
 - [The event loop and peer connections](design/event-loop.md)
+- [When a recovery of the controller refuses a survivor](design/evidence-of-an-early-replacement.md)
+- [When the controller accepts another history of a group](design/evidence-that-a-history-has-ended.md)
 - [Black-box fault test](design/fault-tests.md)
 - [The cluster feature version](design/feature-version.md)
 - [File contents in the fsspec file system](design/file-contents.md)
@@ -73,6 +77,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [epoll against io_uring](design/io-uring.md)
 - [Isolation between shards](design/isolation.md)
 - [The request path on separate machines](design/layout-on-separate-machines.md)
+- [One probe for a shard without a leader](design/leader-search.md)
+- [One resolver of links for fsspec](design/link-resolution.md)
 - [Starting and stopping nodes from the command line](design/local-cluster.md)
 - [Packing the log, pacing snapshots, and the cost of a commit](design/log-packing.md)
 - [Recovery from a lost majority](design/lost-majority.md)
@@ -80,13 +86,17 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [One memory account](design/memory-account.md)
 - [What bounds each use of a node's memory](design/memory-bounds.md)
 - [Staging, garbage and forwarding in a migration](design/migration.md)
+- [The mount's five rules](design/mount-rules.md)
 - [The mount's speed](design/mount-speed.md)
 - [The mount](design/mount.md)
 - [What separates a node from the bare echo](design/node-cpu.md)
 - [Faults of one node: the workload, and what it found](design/node-faults.md)
 - [Old disks](design/old-disks.md)
 - [One-host measurements of the new request path](design/one-host-measurements.md)
+- [The order of an import's updates](design/order-of-updates.md)
 - [Retry storms](design/overload.md)
+- [How an overwrite keeps a file's attributes](design/overwrite-attributes.md)
+- [A pause of directory updates for quota changes and handovers](design/pause-of-directory-updates.md)
 - [What made `peak` miss its windows at 200M entries](design/peak-stalls.md)
 - [A peer's messages leave as one bundle of datagrams](design/peer-bundles.md)
 - [Placement](design/placement.md)
@@ -126,10 +136,13 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Reading client connections from a job](design/stream-reads.md)
 - [The threaded code under ThreadSanitizer](design/thread-sanitizer.md)
 - [One two-phase commit for renames, removals, migrations and cuts](design/transactions.md)
+- [A snapshot transfer outlives its term](design/transfer-outlives-term.md)
 - [A transfer's window shrinks only for its own queue](design/transfer-window.md)
 - [The trash](design/trash.md)
+- [What cannot be fixed for writers that do not finish](design/unfinished-fsspec-writers.md)
 - [Unhealthy hosts](design/unhealthy-hosts.md)
 - [Upgrade tests with the real previous release](design/upgrade-tests.md)
+- [Verified delivery of garbage](design/verified-delivery.md)
 - [Rolling from 0.2.0: the version gate, the hold and the client's version](design/version-gate.md)
 - [Versions and ids that name one file](design/versions-and-ids.md)
 - [Worker processes](design/worker-processes.md)
@@ -141,6 +154,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 
 - [An interrupted call went on during a later one](bugs/abandoned-calls.md)
 - [An interrupted write was first sent during a later call](bugs/abandoned-frames.md)
+- [`--accept-copy` skipped a node with another `data_directory`](bugs/accept-copy-ignores-data-directory.md)
 - [`admin migrate` misled the operator](bugs/admin-migrate-misleads.md)
 - [The checker of allowances ignored the interval between two checks](bugs/allowance-checker-ignores-the-check-interval.md)
 - [What the runtime and the log assume of Linux and the libraries](bugs/assumptions.md)
@@ -153,16 +167,22 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A long backup fails while the trash is full (open)](bugs/backup-with-full-trash.md)
 - [The balancer forgot its cooldowns](bugs/balancer-forgets-cooldowns.md)
 - [The benchmark missed the leader changes of a fault](bugs/benchmark-misses-leader-changes.md)
+- [`--bootstrap` on a configured host started a second cluster](bugs/bootstrap-ignores-configured-seeds.md)
 - [Rename boundaries of release 0.1.0](bugs/boundaries-after-upgrade.md)
 - [New boundaries starved the migration of their parent](bugs/boundaries-cancel-migrations.md)
 - [One broken link froze a node's map, and hid a shard from `status`](bugs/broken-link-freezes-map.md)
 - [Calls crossed between a fork and the intact shards](bugs/calls-cross-between-histories.md)
 - [Calls waited for a backlog, or expired unsent](bugs/calls-wait-for-backlog.md)
 - [A follower never caught up after a canceled snapshot transfer](bugs/canceled-snapshot-transfer.md)
+- [Sweep candidates and purged trees counted for no quota](bugs/candidates-evade-quota.md)
+- [A feed reader that had every change got `cursor_expired`](bugs/caught-up-cursor-expires.md)
 - [A changed garbage delay did not apply to the backlog](bugs/changed-garbage-delay.md)
+- [Two fixes had changed the replicated state of a released feature version](bugs/changed-state-of-feature-version-6.md)
 - [`admin check` crashed on a late reply](bugs/check-crashes-on-late-reply.md)
 - [`admin check` passed a diverged replica](bugs/check-passes-diverged-replica.md)
 - [`admin check` passed a replica that `status` reported as diverged](bugs/check-passes-diverged-witness.md)
+- [A check passed another node's files, and the start then discarded the log](bugs/check-passes-files-of-another-node.md)
+- [`admin check` exited with 0 although its `ok` was false](bugs/check-succeeds-with-shared-locations.md)
 - [The checkpoint example hung or leaked when one process was killed](bugs/checkpoint-example-crashes.md)
 - [The client library aborted its application](bugs/client-aborts-application.md)
 - [A `ClientContext` kept old credentials, and could not start again](bugs/client-context-state.md)
@@ -170,7 +190,9 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A read-only client stopped the cluster, or exhausted its memory](bugs/client-stops-nodes.md)
 - [A client used another cluster with the same credentials](bugs/client-uses-another-cluster.md)
 - [A client waited for a shard or node that its request did not need](bugs/client-waits-for-unrelated-shard.md)
+- [Clients sent reads to empty learners and dead nodes](bugs/clients-prefer-empty-learners.md)
 - [Clients stayed on TCP after a short UDP outage](bugs/clients-stay-on-tcp.md)
+- [A clone failed if a path was within 41 bytes of the limit](bugs/clone-fails-near-path-limit.md)
 - [The collapse of `peak` on many machines](bugs/collapse.md)
 - [The example collector leaked the objects of an fsspec store](bugs/collector-example-layout.md)
 - [The example collector retried without a delay](bugs/collector-example-spins.md)
@@ -178,18 +200,25 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Commands and procedures exited with 0 without doing their work](bugs/commands-report-false-success.md)
 - [Many concurrent batches of one client timed out](bugs/concurrent-batches-time-out.md)
 - [Concurrent restores shared a location](bugs/concurrent-restores-share-locations.md)
+- [The intact controller recorded a fork beside running voters](bugs/controller-records-a-fork.md)
 - [A recovered controller crashed nodes and reused ids](bugs/controller-recovery-crash-and-ids.md)
+- [A recovery of the controller ended an upgrade hold](bugs/controller-recovery-ends-upgrade-hold.md)
 - [A node with a copied address had a running node removed](bugs/copied-address.md)
 - [File copies verified each other](bugs/copies-verify-each-other.md)
 - [A restored copy reused a forgotten term](bugs/copy-reuses-term.md)
 - [A cursor of a lost history skipped or repeated changes](bugs/cursor-of-a-lost-history.md)
+- [`get_change_cursor` failed when hundreds of readers started together](bugs/cursor-requests-time-out.md)
 - [A node without the controller split directories after `admin balancer off`](bugs/cut-off-node-ignores-balancer-off.md)
+- [Cuts took every replica above its memory limit](bugs/cuts-exceed-memory-limit.md)
 - [Damage at rest stayed unrepaired](bugs/damage-at-rest-stays-unrepaired.md)
 - [A damaged snapshot blocked every election](bugs/damaged-snapshot-election.md)
 - [The dashboard's history misled the operator](bugs/dashboard-events.md)
+- [One load of the dashboard took a full node above its memory limit](bugs/dashboard-exceeds-memory-limit.md)
 - [The dashboard highlighted unrelated tiles, and kept an old tooltip](bugs/dashboard-selection.md)
 - [A revoked administrator kept the dashboard](bugs/dashboard-token-survives-revocation.md)
+- [The migration of a deep partition below a quota stalled its replicas' nodes](bugs/deep-partition-stalls-its-replicas.md)
 - [Calls that waited for a paused shard blocked a client's calls to a healthy one](bugs/dependent-calls-block-others.md)
+- [A loop of updates of a split directory blocked its quota and its migration](bugs/directory-updates-block-quota-and-migration.md)
 - [A drain deleted replicas that nothing had replaced](bugs/drain-drops-voters.md)
 - [A drain made a backup fail](bugs/drain-fails-backup.md)
 - [`admin drain` trusted the status of a cut-off node](bugs/drain-stale-status.md)
@@ -198,12 +227,15 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A leader without time bounds reported an empty garbage queue](bugs/empty-garbage-batch-without-clock.md)
 - [Two stalls of the event loop: route changes and the text log](bugs/event-loop-stalls.md)
 - [A node with an expired certificate kept its leaderships](bugs/expired-leader.md)
+- [Two expired seeds of three failed new clients](bugs/expired-seeds-fail-new-clients.md)
 - [The output of a failed `export` looked complete](bugs/failed-export-looks-complete.md)
 - [Each failed join stayed in the cluster map](bugs/failed-joins-accumulate.md)
 - [A restart trusted a batch whose sync had failed](bugs/failed-sync.md)
 - [An rmdir that had to fail locked its directory](bugs/failing-rmdir-locks.md)
 - [Two failed combination seeds were errors of their checkers](bugs/false-alarms-of-two-combination-checkers.md)
 - [Three hosts with 32 nodes always had the warning of a shared failure domain](bugs/false-domain-warning.md)
+- [A filtered feed omitted the `rmdir` of an ancestor](bugs/feed-omits-the-rmdir-of-an-ancestor.md)
+- [A blocking feed reader never got the changes of some shards](bugs/feed-reader-starves-shards.md)
 - [The fence of a paused restore](bugs/fence-of-a-paused-restore.md)
 - [A client's first create on a full disk waited for its timeout](bugs/first-create-on-full-disk.md)
 - [Followers refused reads after a membership change](bugs/followers-refuse-reads-after-a-membership-change.md)
@@ -211,9 +243,11 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A fork damaged the intact nodes](bugs/fork-damages-intact-nodes.md)
 - [A child with its parent's process id kept the parent's identity](bugs/fork-detection.md)
 - [A fork's node received replicas of intact shards](bugs/fork-receives-replicas.md)
+- [A fork made intact voters delete their logs](bugs/fork-removes-intact-replicas.md)
 - [A forked child reported every path as missing](bugs/forked-child-loses-credentials.md)
 - [Two threads of a forked child each opened a connection](bugs/forked-child-opens-twice.md)
 - [Former voters resumed from their copies](bugs/former-voters-resume.md)
+- [A follower dropped the slow replies to forwarded writes](bugs/forwarded-replies-lost.md)
 - [Two bugs of other features that the combinations with clones found](bugs/found-by-combinations-with-clones.md)
 - [An append to an uncommitted file failed in the middle of the commit](bugs/fsspec-append-in-transaction.md)
 - [A text file had no byte order mark, or two](bugs/fsspec-byte-order-mark.md)
@@ -228,14 +262,17 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [An exclusive upload overwrote another writer's file](bugs/fsspec-exclusive-upload.md)
 - [A process with an open writer of an S3 store never exited](bugs/fsspec-exit-hangs.md)
 - [A writer ignored what the callbacks of an `ExitStack` did](bugs/fsspec-exit-stack-exception.md)
+- [A failed tarfile block replaced a good file](bugs/fsspec-failed-tar-block.md)
 - [A forked child corrupted the object that its parent was writing](bugs/fsspec-forked-writer.md)
 - [Each unpickled file system leaked a client](bugs/fsspec-instance-cache.md)
 - [An interrupted close deleted the object of a live file](bugs/fsspec-interrupted-close.md)
+- [fsspec resolved links in each method, and some methods forgot](bugs/fsspec-links.md)
 - [A missing object counted as a missing path](bugs/fsspec-missing-object.md)
 - [`mv` in a transaction published an empty directory](bugs/fsspec-mv-in-transaction.md)
 - [`mv` of a pattern with `**` moved entries and then failed](bugs/fsspec-mv-recursive-pattern.md)
 - [mv with trailing slashes nested a directory](bugs/fsspec-mv-trailing-slash.md)
 - [A nested `end_transaction` committed the outer block](bugs/fsspec-nested-end-transaction.md)
+- [An overwrite dropped or reverted the mode, the owner and the user attributes](bugs/fsspec-overwrite-attributes.md)
 - [A cache served a partial download as the whole file](bugs/fsspec-partial-download.md)
 - [glob, find and walk returned part of a tree](bugs/fsspec-partial-scans.md)
 - [An unpickled file system wrote to another cluster](bugs/fsspec-pickle-loses-cluster.md)
@@ -243,19 +280,23 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A transaction dropped the compressed file of a pool's thread](bugs/fsspec-pool-compressor.md)
 - [A prefetching reader returned bytes of other offsets](bugs/fsspec-prefetch-offsets.md)
 - [`pyarrow.fs.copy_files` succeeded and stored nothing](bugs/fsspec-pyarrow-copy-files.md)
+- [DuckDB's compressed COPY succeeded although its write was refused](bugs/fsspec-refusal-after-open.md)
 - [A relative file URL followed the working directory](bugs/fsspec-relative-store.md)
 - [A recursive `rm` of a pattern moved only empty directories to the trash](bugs/fsspec-rm-bypasses-trash.md)
 - [fsspec's rm deleted files that it was not given](bugs/fsspec-rm-patterns.md)
 - [Threads that shared a writer left an unreadable file](bugs/fsspec-shared-writer.md)
+- [A truncated object shifted all later bytes of its file in fsspec](bugs/fsspec-short-part.md)
 - [A stale unclosed fsspec writer replaced newer data](bugs/fsspec-stale-writers.md)
 - [The object store misused some file systems](bugs/fsspec-store-file-systems.md)
 - [`to_json` raised `TypeError`](bugs/fsspec-to-json.md)
 - [A transaction stored a file whose wrapper still buffered data](bugs/fsspec-transaction-truncates-wrapped-file.md)
 - [Writes vanished in a transaction that never ended](bugs/fsspec-transactions.md)
 - [fsspec lost the files that a program did not close](bugs/fsspec-unclosed-writers.md)
+- [Each unpickled fsspec reader opened a client](bugs/fsspec-unpickled-readers.md)
 - [A local object could be acknowledged below an unsynced directory](bugs/fsspec-unsynced-directory.md)
 - [A failed transaction of a wrapping file system published its files](bugs/fsspec-wrapper-transactions.md)
 - [An fsspec writer published from its finalizer](bugs/fsspec-writer-finalizer.md)
+- [A node that knew of a fork still delivered garbage](bugs/garbage-delivery-beside-a-fork.md)
 - [Queued locations escape quotas (open for the trash)](bugs/garbage-escapes-quotas.md)
 - [Three more ways to free live data, and messages after a failed send](bugs/garbage-review-fixes.md)
 - [`garbage enable` overtook an acknowledged purge](bugs/garbage-setting-overtook-purge.md)
@@ -283,8 +324,11 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The last host of a cluster trusted a clock that had been outvoted](bugs/last-host-trusts-its-clock.md)
 - [A late copy of a control request undid a later one](bugs/late-control-requests.md)
 - [A timed-out `garbage enable` configured a shard that was added later](bugs/late-garbage-settings-on-a-new-shard.md)
+- [A change of leader restarted a rebuild from zero](bugs/leader-change-restarts-transfer.md)
 - [A starved or unreachable leader kept its leadership](bugs/leader-keeps-writes-that-it-cannot-serve.md)
 - [A leader lease gave stale reads](bugs/leader-lease.md)
+- [Each write to a shard without a leader polled by itself](bugs/leaderless-writes-poll.md)
+- [One link to a path outside the grant failed `read_parquet` and `du`](bugs/link-outside-the-grant-fails-pandas.md)
 - [A listing timed out on a link that drops part of each burst](bugs/listing-on-lossy-link.md)
 - [Listings of a directory that keeps receiving renames](bugs/listings-and-renames.md)
 - [The log took the space of the snapshot that would have freed it](bugs/log-takes-snapshot-space.md)
@@ -295,20 +339,34 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The memory alert did not fire on small nodes](bugs/memory-alert-on-small-nodes.md)
 - [Plain use took nodes above their memory limit](bugs/memory-outside-the-account.md)
 - [A migration waited for its stream to drain](bugs/migration-waits-for-empty-stream.md)
+- [A mirror removed more than its limit, and trusted a truncated listing](bugs/mirror-removes-more-than-its-plan.md)
 - [A replica whose state differed kept serving](bugs/mismatched-replica-keeps-serving.md)
 - [A client joined the fragments of two replies](bugs/mixed-replies.md)
+- [A mount failed for ever after a restore](bugs/mount-after-restore.md)
+- [The mount's appends were torn, starved or misplaced](bugs/mount-damaged-appends.md)
+- [A failed or killed write through the mount replaced good contents](bugs/mount-failed-overwrites.md)
+- [Calls of a mount outlasted its death and fatal signals](bugs/mount-hangs.md)
+- [Incremental backups missed a file that was closed late](bugs/mount-publication-time.md)
 - [Bugs that a review of the mount found](bugs/mount-review.md)
+- [One file of a mount had several sets of locks and pages](bugs/mount-several-inodes.md)
+- [A short object shifted the later bytes of a mounted file](bugs/mount-short-object.md)
+- [Calls by path on the mount failed beside other hosts](bugs/mount-spurious-errors.md)
+- [The mount's stale directories bypassed modes and their TTL](bugs/mount-stale-directories.md)
+- [`stat` on a mount returned a former mode beside other calls of `stat`](bugs/mount-torn-attributes.md)
+- [The mount did not store some completed writes](bugs/mount-unstored-writes.md)
 - [The loss of one host stopped a shard whose replica moved within it](bugs/move-within-domain.md)
 - [Nodes at new addresses never found each other](bugs/moved-nodes.md)
 - [The controller moved shards onto their diverged replicas](bugs/moves-onto-diverged-replicas.md)
 - [`find --name` matched bytes, and three tables escaped names in pipes](bugs/names-in-commands.md)
 - [The exemptions of the combination checkers, narrowed](bugs/narrowed-checker-exemptions.md)
+- [Transactions below a path starved its rename, `du` and every backup](bugs/nested-transactions-starve-a-cut.md)
 - [New clients, a job's start and a checkpoint miss P5](bugs/new-clients-miss-isolation.md)
 - [A shard that was added during a recovery hid the loss of the garbage settings](bugs/new-shard-hides-lost-garbage-settings.md)
 - [A shard that was added during a recovery delivered garbage](bugs/new-shard-ignores-recovery-suspension.md)
 - [A recovery refused a shard that could never elect a leader](bugs/new-shard-without-a-first-leader.md)
 - [The change feed gives no cursor after the recovery of an unused shard](bugs/no-cursor-after-recovery-of-an-unused-shard.md)
 - [Small nodes with five replicas become full early (open)](bugs/nodes-become-full-early.md)
+- [A rename of release 0.2.0 returned the locations of a shared file](bugs/old-rename-returns-shared-locations.md)
 - [One clock, or an outage, expired the trash and the garbage delay early](bugs/one-clock-expired-data.md)
 - [One clock ended the delay of garbage from before the upgrade](bugs/one-clock-expired-upgraded-garbage.md)
 - [One host counted as two clocks](bugs/one-host-counted-as-two-clocks.md)
@@ -319,6 +377,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Overdue lookups got few attempts](bugs/overdue-lookups-get-few-attempts.md)
 - [An overloaded shard raised the lookup p99 of another (open)](bugs/overload-delays-another-shard.md)
 - [In an overload, a write to a moving subtree waits over 500 ms](bugs/overloaded-migration-delay.md)
+- [`credentials issue --overwrite` made a service's credentials unreadable](bugs/overwritten-credentials-lose-readers.md)
 - [A tree from a partial backup was removed in 1970](bugs/partial-backup-removal-time.md)
 - [A partial backup lacked acknowledged renames, and did not say so](bugs/partial-backup-renames.md)
 - [Results that looked complete and were not](bugs/partial-results.md)
@@ -329,6 +388,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [An `AsyncClient` that two event loops shared could hang](bugs/python-async-client-two-loops.md)
 - [Python crashed at exit while daemon threads used the client](bugs/python-exit-crash.md)
 - [A Python scan ended normally after a failed page](bugs/python-scan-after-error.md)
+- [The garbage queue delivered locations of live files](bugs/queue-frees-live-locations.md)
 - [A directory entered a quota whose shard was down](bugs/quota-admits-directories-without-its-shard.md)
 - [`set_quota` returned no limits if its directory migrated](bugs/quota-change-returns-nothing.md)
 - [The quota checker took a quota for exact while a partition entered it](bugs/quota-checker-misses-an-entering-partition.md)
@@ -365,8 +425,12 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A recovery hid what it was unsure of](bugs/recovery-hides-what-it-is-unsure-of.md)
 - [A recovery kept a stale link for one round](bugs/recovery-keeps-a-renamed-link.md)
 - [A recovered shard had old garbage settings and sequences, and queued live locations](bugs/recovery-loses-garbage-state.md)
+- [A recovery did not name a seal that it had lost](bugs/recovery-omits-a-lost-seal.md)
+- [The recovery procedure stopped at its backup](bugs/recovery-procedure-stops-at-backup.md)
 - [A recovery purged a tree whose restore it had lost](bugs/recovery-purges-restored-tree.md)
+- [A recovery put files with freed data online](bugs/recovery-puts-freed-files-online.md)
 - [A recovery refused a shard that had just been created](bugs/recovery-refuses-a-new-shard.md)
+- [A recovery issued a directory's version twice](bugs/recovery-reissues-directory-versions.md)
 - [A recovery issued the version of a lost update again](bugs/recovery-reissues-versions.md)
 - [A recovery's report did not cover old entries that were renamed into the shard](bugs/recovery-report-omits-renamed-entries.md)
 - [A recovery did not report lost writes to the trash](bugs/recovery-report-omits-trash.md)
@@ -375,20 +439,27 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The independent check found no relayed answer](bugs/relay-check-without-evidence.md)
 - [One client's loop of removals purged the trash of all others](bugs/removal-loop-evicts-trash.md)
 - [A removed container counted as a lost host](bugs/removed-container-is-a-lost-host.md)
+- [A removed node executed the commands of a revoked administrator](bugs/removed-node-accepts-revoked-administrator.md)
 - [A shard that a removed node led counted as lost](bugs/removed-node-leads-a-shard.md)
+- [A grant for only a sealed tree sufficed to unseal it](bugs/rename-escapes-a-seal.md)
+- [Renames of split directories kept an emptied quota full](bugs/renames-keep-a-quota-full.md)
 - [Renames onto one name starved](bugs/renames-onto-one-name.md)
 - [A repeated restore copied a renamed directory](bugs/repeated-restore-duplicates-renamed-files.md)
 - [A repeated restore copied live files into the trash](bugs/repeated-restore-duplicates-trash.md)
 - [A request to a removed replica was never answered](bugs/request-of-a-removed-replica.md)
 - [A node could not restart while another program filled its disk](bugs/restart-on-full-disk.md)
+- [A verified backup with many or deep seals did not restore](bugs/restore-fails-on-seals.md)
 - [`restore` accepted backups whose data had been freed](bugs/restore-freed-data.md)
+- [`restore --to` stopped midway if the empty destination had a mode](bugs/restore-into-a-prepared-directory.md)
 - [A failed `restore` leaked objects](bugs/restore-leaks-objects.md)
 - [A backup with a full trash could not be restored](bugs/restore-of-full-trash.md)
 - [A restore leaked the objects of a file whose path was taken](bugs/restore-onto-another-file-leaks.md)
 - [`restore` mishandled quotas, the trash and a trailing slash](bugs/restore-options.md)
 - [A copy that was restored over the files passed for the original](bugs/restore-over-files.md)
+- [One failed entry blocked `restore --step finish` for ever](bugs/restore-step-with-skipped-entry-blocks-finish.md)
 - [`restore` gave a location two owners](bugs/restore-two-owners.md)
 - [`garbage resume recover-shard` freed live data](bugs/resume-ends-recovery-suspension.md)
+- [`garbage resume` left a killed restore's copies unmarked](bugs/resume-leaves-copies-unmarked.md)
 - [A retry table's limit fell below its size](bugs/retry-limit-below-size.md)
 - [Review of changed tests after clones and the change feed](bugs/review-of-changed-tests-after-clones-and-the-feed.md)
 - [Review of changed tests after the work on routes and scans](bugs/review-of-changed-tests-after-routes-and-scans.md)
@@ -413,11 +484,14 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Revocations that no reachable node knows](bugs/revocations-that-nobody-reachable-knows.md)
 - [Nodes that fail authentication](bugs/revoked-nodes.md)
 - [A witnessed rollback went undetected](bugs/rollback-evidence.md)
+- [A rolling restart or a renewal failed a running scan](bugs/rolling-restart-fails-scan.md)
 - [A quota of the root failed the restore of the trash](bugs/root-quota-fails-restore.md)
 - [The third routine rotation refused recent tickets](bugs/rotations-drop-valid-keys.md)
 - [The manual sent object ids and names through jq](bugs/rounded-object-ids.md)
+- [A route query that did not help was repeated without a backoff](bugs/route-queries-without-backoff.md)
 - [A page of totals ignored the size of its entries](bugs/scan-pages-ignore-locations.md)
 - [Scans omitted or repeated entries, and reported success](bugs/scans-hide-missed-entries.md)
+- [Open scans stalled the writes of all teams](bugs/scans-stall-writes.md)
 - [Send intervals outlasted an overload](bugs/send-intervals-outlast-overload.md)
 - [`status --wait` returned while a follower was far behind](bugs/settled-with-lagging-voter.md)
 - [A silent participant held up transactions that did not need it](bugs/silent-participant.md)
@@ -439,15 +513,21 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A dead and a starved replica left a shard without a leader](bugs/starved-follower-ends-leadership.md)
 - [`status` came from a removed node's stale map](bugs/status-from-a-stale-map.md)
 - [`status` reported a serving cluster as down](bugs/status-through-cut-off-seed.md)
+- [A stopping node abandoned a slow repair, and exited with 0](bugs/stop-abandons-a-slow-repair.md)
 - [A stop during a repair, and replaced segments](bugs/stop-during-a-repair-and-replaced-segments.md)
+- [The procedure for a failed storage server did not survive deletes](bugs/storage-server-procedure-beside-deletes.md)
+- [Commands reported success for entries that differed from their input](bugs/success-despite-other-attributes.md)
+- [A sweep and a verification dropped each other's entry](bugs/sweep-and-verification-drop-each-other.md)
 - [Assumptions that the manuals of Linux and OpenSSL contradict](bugs/system-call-assumptions.md)
 - [The cluster tests used up their port ranges](bugs/test-ports-in-time-wait.md)
 - [A node aborted at a limit on threads](bugs/thread-limit.md)
+- [get_seal and a directory's update ignored a trailing slash](bugs/trailing-slash-in-two-calls.md)
 - [A trailing slash](bugs/trailing-slash.md)
 - [A tree was purged at exactly 4,096 trash partitions](bugs/trash-partition-limit.md)
 - [The trash was purged with memory to spare](bugs/trash-purged-with-free-memory.md)
 - [A path in the trash below many boundaries took seconds](bugs/trash-redirect-chain.md)
 - [A full trash that cannot free its memory refuses creates (open)](bugs/trash-that-frees-no-memory.md)
+- [Nodes with two threads reported half of their load](bugs/two-thread-load.md)
 - [One unacknowledged batch stopped a shard's garbage delivery](bugs/unacknowledged-garbage-batch.md)
 - [A write failed at once while its quota's shard had a failover](bugs/unavailable-quota-answer.md)
 - [Clients that started together spread their handshakes unevenly](bugs/uneven-handshakes.md)
@@ -455,9 +535,11 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A restart directly after a clock step blocked running clients](bugs/unstored-issue-time.md)
 - [Failures in overloads that were seen once](bugs/untraced-overload-failures.md)
 - [A rollback whose only witness was away](bugs/unwitnessed-rollback.md)
+- [`import --update` freed a location whose new owner's line had failed](bugs/update-releases-location-of-failed-line.md)
 - [An upgrade on a full disk did not lock out the earlier release](bugs/upgrade-on-full-disk.md)
 - [The upgrade tests timed out on busy cores](bugs/upgrade-tests-on-busy-cores.md)
 - [A vote floor that no log reached](bugs/vote-floor.md)
+- [A watch under asyncio.wait_for never listed again](bugs/watch-under-wait-for.md)
 - [A shard of few wide files was never split](bugs/wide-files-not-split.md)
 - [Writes found a new leader late](bugs/writes-find-new-leader-late.md)
 - [Restarted nodes reported a wrong time](bugs/wrong-time-after-restart.md)

@@ -56,3 +56,5 @@ of 0.5 s, and for 10,000 clients at 85% load and one of 0.1 s. That is one run e
 - The interval falls by 0.15 s a second, so calls stay slow for up to 13 s after a burst.
 - By reading: on a network that loses a tenth of the round trips and also varies by over 3 ms, a busy node states intervals of up to 2 s without need.
 - With four or more voters, `DetectPossibleRollback` still deposes a leader after 480 ms without a quorum.
+
+[congested-links.patch](congested-links.patch) has the code. It conflicts with the expected failure in `congested_link_test.cc`, which it replaces.

@@ -386,7 +386,7 @@ TEST_P(ScrubTest, RepairsValidFilesThatAreNotItsOwn) {
   ExpectPowerLossOfAllNodesLosesNothing();
 }
 
-// An expected failure, for docs/known-issues.md.
+// An expected failure, for the known issues in README.md.
 TEST_P(ScrubTest, KnownIssueGracefulStopOfAllNodesWithoutSpaceForTheRepairLosesNothing) {
   StartFilledCluster();
   for (size_t index = 0; index < 3; ++index) {
