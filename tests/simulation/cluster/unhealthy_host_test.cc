@@ -277,6 +277,22 @@ TEST_P(UnhealthyHostTest, GenerallySlowDisksMoveNoReplica) {
   ExpectNoMoveUnderGeneralFault(pb::NODE_FAULT_SLOW_DISK);
 }
 
+// The load of a leadership delays the host's syncs, and would do the same on any other host.
+TEST_P(UnhealthyHostTest, FaultThatEndsWithEachLeadershipMovesNoReplica) {
+  StartHosts();
+  const std::vector<std::vector<NodeId>> voters = ListTargetVoters();
+  size_t handover_count = 0;
+  bool was_leading = true;
+  for (const TimePoint end = simulator_.Now() + 3min; simulator_.Now() < end;) {
+    const bool is_leading = CountReplicas(0, /*counts_only_leaders=*/true) > 0;
+    if (std::exchange(was_leading, is_leading) && !is_leading) ++handover_count;
+    SetDiskLatency(0, is_leading ? sync_latency_ : 1ms);
+    simulator_.RunFor(100ms);
+  }
+  ASSERT_GT(handover_count, 1);
+  EXPECT_EQ(ListTargetVoters(), voters);
+}
+
 TEST_P(UnhealthyHostTest, OneOutageIsNoFault) {
   StartHosts();
   const auto initial_voters = ListTargetVoters();
