@@ -165,6 +165,12 @@ void Consensus::HandlePeerDisconnected(NodeId peer) {
   }
 }
 
+void Consensus::HandlePeerRestarted(NodeId peer) {
+  if (!leader_ || leader_->HandlePeerRestarted(peer)) return;
+  StepDown();
+  election_.ScheduleCampaign({});
+}
+
 void Consensus::Tick() {
   state_.SaveCommitIndex();
   TrimIdleCache();

@@ -439,6 +439,19 @@ class FiveVoterRollbackTest : public UnwitnessedRollbackTest {
     ChangeLeaderRepeatedly(1);
   }
 
+  // Node 3 stays isolated, and keeps leading because its last quorum had no spare voter.
+  void RollBackDuringPartitionOfLeader() {
+    ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 2, 3, 4, 5}));
+    cluster.FindGroup(1, kGroup)->TransferLeadership(3);
+    RunFor(3s);
+    cluster.GetMachine(4).Kill();
+    Isolate(5);
+    RunFor(1s);
+    cluster.GetNetwork().Heal();
+    ASSERT_NO_FATAL_FAILURE(RollBackWithoutLeader({1, 5}));
+    StartNode(4);
+  }
+
   // Node 3 resumes before node 2 or 4 campaigns. The witness has a later term and a compacted log.
   void ForkHistoryWithPausedLeader() {
     ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 2, 3, 4, 5}));
@@ -474,18 +487,34 @@ TEST_F(FiveVoterRollbackTest, WitnessDoesNotReplaceTheHistoryOfAPausedLeader) {
 
 // Nodes 2 and 4 have left recovery when they reach the leader.
 TEST_F(FiveVoterRollbackTest, PartitionedLeaderSkipsTheTermOfTheWitness) {
-  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 2, 3, 4, 5}));
-  cluster.FindGroup(1, kGroup)->TransferLeadership(3);
-  RunFor(3s);
-  cluster.GetMachine(4).Kill();
-  Isolate(5);
-  RunFor(1s);
-  cluster.GetNetwork().Heal();
-  ASSERT_NO_FATAL_FAILURE(RollBackWithoutLeader({1, 5}));
-  StartNode(4);
+  ASSERT_NO_FATAL_FAILURE(RollBackDuringPartitionOfLeader());
   RunFor(170ms);
   cluster.GetNetwork().Heal();
   ExpectTermSkip();
+}
+
+// Node 2 hears the leader for so long that it drops its own term skip.
+TEST_F(FiveVoterRollbackTest, LeaderThatReceivesNothingSkipsTheTermOfTheWitness) {
+  ASSERT_NO_FATAL_FAILURE(RollBackDuringPartitionOfLeader());
+  cluster.GetNetwork().Heal();
+  for (const NodeId node : {2, 4}) {
+    cluster.GetNetwork().BlockOneWay(cluster.GetAddress(node), cluster.GetAddress(3));
+  }
+  RunFor(800ms);
+  cluster.GetNetwork().Heal();
+  ExpectTermSkip();
+}
+
+TEST_F(FiveVoterRollbackTest, LeaderWithoutASpareVoterOutlastsThePauseOfAFollower) {
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 2, 3, 4, 5}));
+  for (const NodeId node : {4, 5}) cluster.GetMachine(node).Kill();
+  RunFor(3s);
+  const uint64_t term = cluster.GetStatus(1, kGroup).term;
+  cluster.GetMachine(3).Pause();
+  RunFor(1500ms);
+  cluster.GetMachine(3).Resume();
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
+  EXPECT_EQ(cluster.GetStatus(1, kGroup).term, term);
 }
 
 TEST_F(FiveVoterRollbackTest, WitnessRefusesAppendsWhileTheOldDiskIsDown) {
