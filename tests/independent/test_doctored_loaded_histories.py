@@ -83,6 +83,7 @@ MOUNT_WRITES = [make_mount_call("mount_write", invoked_ms, sequence=sequence)
                 for sequence, invoked_ms in enumerate((0, 10, 30))]
 APPENDS = [make_mount_call("mount_append", 0, line=line) for line in "ab"]
 SHARED_WRITES = [*assign_workload("dataset", CREATE, DELETE),
+                 make_operation("fault", "kill_node", 45, 10),
                  make_operation("sweep", "", 50, details={"queued_count": 1})]
 
 CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
@@ -191,3 +192,10 @@ def test_load_that_misses_a_mechanism_is_inconclusive(counter: str) -> None:
     fault, counters = LOAD_EVIDENCE
     history = [fault, replace(counters, details=counters.details | {counter: 0}), make_load(0)]
     assert CHECKS["answers to the load"](history).status == "INCONCLUSIVE"
+
+
+def test_sweep_after_the_last_fault_is_inconclusive() -> None:
+    *writes, fault, sweep = SHARED_WRITES
+    history = [*writes, replace(fault, returned_ns=sweep.invoked_ns), sweep,
+               make_objects("read_garbage", 90, TOKEN)]
+    assert CHECKS["shared files and the sweep"](history).status == "INCONCLUSIVE"

@@ -168,16 +168,27 @@ def kill_restore_and_disable_queue(create_cluster, backup_path):
 
 
 def test_file_of_a_killed_restore_that_is_deleted_with_the_queue_off(create_cluster, tmp_path):
-    delay_s = 3
     cluster, client, path = kill_restore_and_disable_queue(create_cluster, tmp_path / "backup")
-    time.sleep(delay_s)  # The delay since the first delete passes.
-    delete_time = time.monotonic()
+    time.sleep(5)  # The backlog is at least this much older than the restart of its delay.
     client.delete(path)
-    cluster.run("garbage", "enable", "--delay", delay_s)
+    cluster.run("garbage", "enable", "--delay", 3600)
     (reason,) = list_suspensions(cluster)
+    resume_time = time.monotonic()
     cluster.run("garbage", "resume", reason)
+
+    def read_within_restarted_delay():
+        """Returns a delay that has passed since the first delete, if a read ended within it."""
+        delay_s = int(time.monotonic() - resume_time) + 3
+        cluster.run("garbage", "enable", "--delay", delay_s)
+        locations = client.read_garbage().locations
+        if time.monotonic() - resume_time >= delay_s:
+            return None  # The host was too slow for the batch to be evidence.
+        assert not locations
+        return delay_s
+
+    delay_s = wait_until(read_within_restarted_delay, "a read within the restarted delay")
     wait_until(lambda: client.read_garbage().locations, "the delivery of the backlog")
-    assert time.monotonic() - delete_time >= delay_s
+    assert time.monotonic() - resume_time >= delay_s
 
 
 def test_backup_with_a_file_of_a_killed_restore_is_refused_after_its_delivery(create_cluster,

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import ridgeway
 
-from local_cluster import get_program_path, run_program
+from local_cluster import get_program_path, run_program, wait_until
 
 DIRECTORY_COUNT = 40
 FILE_COUNT = 2000
@@ -57,6 +57,9 @@ def test_renames_during_a_scan_change_nothing(cluster, client, directory, subdir
     assert [output.count(f"{path}/".encode()) for path in subdirectories] == (
         [FILE_COUNT] * DIRECTORY_COUNT)
     assert b".new" not in output
+    entries = (json.loads(output) if "--json" in command
+               else map(json.loads, output.splitlines()))
+    assert sum(entry["type"] == "file" for entry in entries) == DIRECTORY_COUNT * FILE_COUNT
 
 
 def test_new_directories_and_changed_files_are_no_failure(cluster, client, directory,
@@ -81,15 +84,44 @@ def test_find_prints_a_tree_that_leaves_the_trash(cluster, client, directory, su
     assert (status, output.count(b"\n")) == (0, DIRECTORY_COUNT * FILE_COUNT)
 
 
-def test_import_refuses_a_failed_or_killed_export(create_cluster):
+def create_cluster_with_many_pages(create_cluster):
     cluster = create_cluster(node_count=1)
     name = "n" * 200  # The pages are many more than an export prefetches.
     rows = "".join(f"/data/{name}{number}\n" for number in range(100_000))
     cluster.run("import", "-", stdin=f"path\n{rows}".encode())
+    return cluster
+
+
+def test_import_refuses_a_failed_or_killed_export(create_cluster):
+    cluster = create_cluster_with_many_pages(create_cluster)
     for change in (lambda process: process.send_signal(signal.SIGKILL),
                    lambda _: cluster.kill_all_nodes()):
         status, output, _ = run_during_change(cluster, change, "export", "/data", "--timeout=3")
         assert status != 0 and get_import_error(cluster, output)
+
+
+def test_export_prints_a_tree_that_is_removed_permanently(create_cluster):
+    def remove_and_erase_tree(_):
+        cluster.run("rm", "-r", "--permanent", "/data")
+        wait_until(lambda: not cluster.run_json("garbage", "status")["erasing_shards"],
+                   "the shard has erased the tree")
+
+    cluster = create_cluster_with_many_pages(create_cluster)
+    expected_lines = set(cluster.run("export", "/data").stdout.splitlines())
+    status, output, _ = run_during_change(cluster, remove_and_erase_tree, "export", "/data")
+    lines = output.decode().splitlines()
+    assert status == 0 and len(lines) == len(expected_lines) >= 100_000
+    assert not expected_lines - set(lines)
+
+
+def test_json_of_a_failed_find_has_whole_entries_and_no_closing_bracket(create_cluster):
+    cluster = create_cluster_with_many_pages(create_cluster)
+    status, output, errors = run_during_change(cluster, lambda _: cluster.kill_all_nodes(),
+                                               "find", "--json", "/data", "--timeout=3")
+    assert status == 1 and "unavailable" in errors
+    with pytest.raises(json.JSONDecodeError):
+        json.loads(output)
+    assert 0 < len(json.loads(output + b"]")) < 100_000
 
 
 def test_du_is_exact_or_fails_while_its_root_is_renamed(cluster, client, directory):

@@ -70,6 +70,27 @@ void CollectGarbage(World& world, Actor& actor) {
   });
 }
 
+// Only the end of another command's suspension may restart the delay, so /deleted is due.
+TEST(CombinationRegressionTest, CompletedRestoreDoesNotRestartTheDelay) {
+  const auto script = [](World& world, Actor& actor) {
+    const std::string backup = world.CreateFileName();
+    RunSuccessfully(world, actor, "garbage enable --delay 30");
+    for (const std::string path : {"/deleted", "/restored"}) {
+      World::AwaitCall(actor, [&](const auto& done) {
+        world.clients().CreateFile(path, /*replaces=*/false, /*padding_count=*/0, done);
+      });
+    }
+    DeleteFile(world, actor, "/deleted");
+    actor.Sleep(20s);
+    RunSuccessfully(world, actor, "backup " + backup);
+    DeleteFile(world, actor, "/restored");
+    RunSuccessfully(world, actor, "restore --merge --threads 1 " + backup);
+    actor.Sleep(20s);
+    CollectGarbage(world, actor);
+  };
+  EXPECT_EQ(RunCombination(1, {.required_features = {"garbage"}, .script = script}).failure, "");
+}
+
 // A collector empties a disabled queue while the restore is paused after each of its replies in
 // turn.
 TEST(CombinationRegressionTest, RestoreNoticesTheDeliveryOfTheLastBacklog) {

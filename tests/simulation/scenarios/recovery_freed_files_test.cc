@@ -255,6 +255,22 @@ TEST_F(RecoveryAfterUpgradeTest, SurvivorWithAWriteAfterTheUpgradeNeedsNoFlag) {
   EXPECT_THAT(Walk("/lost"), ElementsAre("/lost/intact"));
 }
 
+TEST_F(RecoveryAfterUpgradeTest, FileThatWasFreedAfterTheUpgradeGoesToLostAndFound) {
+  CreateWithLocations("/lost/file");
+  PublishAndDelete("/lost/file");
+  ASSERT_NO_FATAL_FAILURE(CollectInEarlierFormat());
+  simulator().RunFor(5s);
+  CreateWithLocations("/lost/freed");
+  CreateWithLocations("/lost/intact");
+  StopSurvivor();
+  PublishAndDelete("/lost/freed");
+  ASSERT_EQ(CollectGarbage(), 1);
+  ExpectRefusalAndAcceptFreedData();
+  EXPECT_THAT(Walk("/lost"), ElementsAre("/lost/intact"));
+  EXPECT_EQ(Lookup(GetLostAndFoundPath() + "/lost/freed"), ErrorCode::kOk);
+  EXPECT_FALSE(recovery_.report().may_lack_freed_locations);
+}
+
 class RecoveryWithoutGarbageSettingsTest : public RecoveryFreedFilesTest {
  protected:
   RecoveryWithoutGarbageSettingsTest() : RecoveryFreedFilesTest(/*enables_queue=*/false) {}

@@ -55,10 +55,20 @@ def check_exports(check: Check, root: str, history: list[Operation]) -> Verdict:
     return check(snapshots.convert_exports_to_backups(history, root))
 
 
+def select_before_last_fault_ends(history: list[Operation], kind: str) -> list[Operation]:
+    """Returns the successful operations of `kind` that were invoked before that time."""
+    end_ns = max((each.returned_ns for each in history if each.kind == "fault"), default=0)
+    return [each for each in select_kind(history, kind) if each.invoked_ns < end_ns]
+
+
+def count_swept_locations(history: list[Operation]) -> int:
+    return sum(each.details["queued_count"]
+               for each in select_before_last_fault_ends(history, "sweep"))
+
+
 def check_sweeps(history: list[Operation]) -> Verdict:
-    """The garbage checks, which need a sweep that has queued locations as their evidence."""
-    return Verdict(sum(each.details["queued_count"] for each in select_kind(history, "sweep")),
-                   "locations queued by sweeps",
+    """The garbage checks, which need a sweep among the faults that has queued locations."""
+    return Verdict(count_swept_locations(history), "locations queued by sweeps",
                    [text for name in GARBAGE_CHECKS
                     for text in check_known_objects(CHECKS[name], history).violations])
 

@@ -12,6 +12,7 @@ from typing import Callable, Iterable, Iterator, Sequence
 import ridgeway
 
 from ..checking.datasets import DATASET_ROOT
+from ..checking.loaded_catalog import count_swept_locations, select_before_last_fault_ends
 from ..checking.scans import FLAT_ROOT
 from ..history import DEFAULT_TIMEOUT_S, load_operations
 from . import flat_workloads, replica_reads, snapshots
@@ -46,6 +47,7 @@ COMMON_FAULTS = (*SHORT_FAULTS, "isolate_node", "drop_datagrams", "block_random_
                  "terminate_node", "restore_old_disk", "enable_balancer", "overlap_faults",
                  "corrupt_snapshots", "kill_node", "roll_back_disk", "corrupt_log")
 FIVE_REPLICA_FAULTS = ("kill_two_nodes", *COMMON_FAULTS, "empty_two_disks")
+ADDITIONAL_FAULTS = ("kill_loaded_leader", "pause_node")
 MIXED_VERSION_FAULTS = ("kill_loaded_leader", "pause_node", "partition_peers", "empty_disk",
                         "drop_datagrams", "kill_all_nodes", "isolate_node", "overlap_faults")
 
@@ -115,22 +117,24 @@ def record_rounds(context: Context, injector: LoadedFaultInjector, names: Iterab
         create_trees(context, client, context.round_index.value + 1)
 
 
-def wait_for_sweep_and_backup(context: Context) -> None:
-    """Both need every shard, so all of them may have failed during the faults."""
+def repeat_faults_until_sweep_and_backup(context: Context) -> Iterator[str]:
+    """Both need every shard, so all of them may have failed during the earlier faults."""
     deadline = time.monotonic() + RECOVERY_TIMEOUT_S
-    while time.monotonic() < deadline and not (
-            any(each.details.get("queued_count")
-                for each in load_operations(context.writer.path, "sweep"))
-            and any(each.result == "ok"
-                    for each in load_operations(context.writer.path, "backup_in_parts"))):
-        time.sleep(1)
+    for name in itertools.cycle(ADDITIONAL_FAULTS):
+        history = [each for kind in ("fault", "sweep", "backup_in_parts")
+                   for each in load_operations(context.writer.path, kind)]
+        if time.monotonic() > deadline or (
+                count_swept_locations(history)
+                and select_before_last_fault_ends(history, "backup_in_parts")):
+            return
+        yield name
 
 
 def record_feature_rounds(context: Context, injector: LoadedFaultInjector,
-                          names: Iterable[str]) -> None:
+                          names: Iterable[str], last_names: Sequence[str] = ()) -> None:
     with mount_directory(context), run_workers(context, list_feature_workers()):
-        record_rounds(context, injector, names)
-        wait_for_sweep_and_backup(context)
+        record_rounds(context, injector, itertools.chain(
+            names, repeat_faults_until_sweep_and_backup(context), last_names))
 
 
 def sweep_and_collect_all_garbage(context: Context) -> None:
@@ -188,7 +192,7 @@ def record_loaded_scenario(context: Context, network: PrivateNetwork, duration_s
         create_namespace(context)
         with run_workers(context, [[run_load], *list_basic_workers(context)]):
             record_feature_rounds(context, LoadedFaultInjector(context, network, seed),
-                                  itertools.chain(repeat_faults(faults, duration_s), last_faults))
+                                  repeat_faults(faults, duration_s), last_faults)
         record_final_state(context)
     snapshots.record_restored_backups(context)
 

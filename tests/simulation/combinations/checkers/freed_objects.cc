@@ -8,6 +8,7 @@ namespace {
 
 // No file that is live, or restorable from the trash, has an object that a collector has freed. A
 // recovery may bring one back only with the operator's --accept-freed-data, in lost+found too.
+// Unless it has said that it may not know all such files, it moves each there and reports it.
 class FreedObjectChecker final : public Feature {
  public:
   using Feature::Feature;
@@ -18,6 +19,10 @@ class FreedObjectChecker final : public Feature {
     store_->object_delivered.Subscribe(this, &FreedObjectChecker::CheckDelivery);
     store_->object_gained.Subscribe(this, &FreedObjectChecker::CheckNewOwner);
     recoveries_->recovery_completed.Subscribe(this, &FreedObjectChecker::CheckReport);
+    world_.command_ended.Subscribe([this](const CommandRecord& command) {
+      may_omit_files_ |= command.IsSubcommand("admin", "recover-shard") &&
+                         command.HasError("--accept-freed-data") && !command.HasError("data_freed");
+    });
   }
 
  private:
@@ -45,11 +50,16 @@ class FreedObjectChecker final : public Feature {
   }
 
   void CheckReport(const RecoveryRecord& recovery) {
+    const bool may_omit_files = std::exchange(may_omit_files_, false) ||
+                                recovery.warnings.find("was no voter") != std::string::npos ||
+                                recovery.warnings.find("may also have freed") != std::string::npos;
     for (const auto& [id, path] : std::exchange(salvaged_paths_, {})) {
       if (!recovery.accepts_freed_data)
         world_.Fail("the recovery has put {} online unasked, although its data was freed", path);
-      if (recovery.HasFinding("data_freed", path))
-        RIDGEWAY_COVER("combination.freed_file_reported");
+      if (may_omit_files || store_->FindOwnerPath(id) != path) continue;
+      RIDGEWAY_COVER("combination.freed_file_reported");
+      if (!recovery.HasFinding("data_freed", path))
+        world_.Fail("the recovery's report does not say that the data of {} was freed", path);
     }
   }
 
@@ -57,6 +67,7 @@ class FreedObjectChecker final : public Feature {
   RecoveryLog* recoveries_ = nullptr;
   std::set<ObjectId> accepted_objects_;
   std::map<ObjectId, std::string> salvaged_paths_;
+  bool may_omit_files_ = false;  // A refusal of the current recovery had another reason.
 };
 
 const FeatureRegistration<FreedObjectChecker> kRegistration("check_freed_objects", 1);

@@ -1,5 +1,6 @@
 #include "base/path.h"
 #include "base/trash_path.h"
+#include "shard/recovery/suspension.h"
 #include "simulation/combinations/feature.h"
 #include "simulation/combinations/models/garbage_settings.h"
 #include "simulation/combinations/models/object_store.h"
@@ -9,7 +10,10 @@ namespace {
 
 constexpr Duration kSettlingTime = 3s;
 
-// The end of another command's suspension drops the timestamps of the backlog.
+// Starts the reason of the suspension under which `garbage resume` ends that of another command.
+constexpr std::string_view kResumePrefix = "restore-search-";
+
+// A restart drops the timestamps of the backlog.
 bool HasDelayRestarted(const pb::GarbageQueueHeader& before, const pb::GarbageQueueHeader& after) {
   return after.suspension_count() != before.suspension_count() && !before.timestamps().empty() &&
          (after.timestamps().empty() ||
@@ -137,11 +141,31 @@ class GarbageDeliveryChecker final : public Feature {
     return store_->GetObject(id).was_shared ? releasing_shards_[id] : std::set{release.shard};
   }
 
+  // Only a command that ends `shared-locations`, or the suspension of another restore, may restart
+  // the delay. It does so before it ends its own suspension. Any other restart excuses nothing.
+  void RecordDelayRestart(const ShardView& before, const ShardView& after) {
+    const auto& reasons = after.garbage.suspensions();
+    for (const std::string& reason : before.garbage.suspensions()) {
+      if ((reason == kSharingSuspension || reason.starts_with(kRestorePrefix)) &&
+          std::ranges::count(reasons, reason) == 0) {
+        successor_reasons_.insert(reasons.begin(), reasons.end());
+      }
+    }
+    const auto may_restart_delay = [&](const std::string& reason) {
+      return reason.starts_with(kResumePrefix) ||
+             (reason.starts_with(kRestorePrefix) && successor_reasons_.contains(reason));
+    };
+    if (HasDelayRestarted(before.garbage, after.garbage) &&
+        std::ranges::any_of(before.garbage.suspensions(), may_restart_delay)) {
+      restart_times_[after.id] = Now();
+    }
+  }
+
   void RecordShardChange(const ShardView& before, const ShardView& after) {
     RecordSharedReleases(before, after);
     if (!before.garbage.suspensions().empty()) last_suspension_time_ = Now();
     if (before.voters != after.voters) blocked_times_[after.id] = Now();
-    if (HasDelayRestarted(before.garbage, after.garbage)) restart_times_[after.id] = Now();
+    RecordDelayRestart(before, after);
     if (before.incarnation() == after.incarnation()) return;
     last_recovery_time_ = Now();
     std::erase_if(undelivered_, [&](const auto& item) {
@@ -199,6 +223,7 @@ class GarbageDeliveryChecker final : public Feature {
   std::map<ObjectId, TimePoint> removal_times_;
   std::map<ShardId, TimePoint> blocked_times_;
   std::map<ShardId, TimePoint> restart_times_;
+  std::set<std::string> successor_reasons_;  // Of the suspensions during which another has ended.
   TimePoint last_suspension_time_;
   TimePoint last_recovery_time_;
 };

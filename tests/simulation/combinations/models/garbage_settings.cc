@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/coverage.h"
 #include "base/path.h"
 
 namespace ridgeway::simulation {
@@ -19,6 +20,8 @@ GarbageSettingsModel::GarbageSettingsModel(World& world) : world_(world) {
   world.command_ended.Subscribe(
       [this](const CommandRecord& command) { RecordCommand(/*is_start=*/false, command); });
   world.observer().shard_changed.Subscribe(this, &GarbageSettingsModel::RecordLostSettings);
+  world.GetModel<RecoveryLog>().recovery_completed.Subscribe(this,
+                                                             &GarbageSettingsModel::CheckWarning);
 }
 
 void GarbageSettingsModel::RecordCommand(bool is_start, const CommandRecord& command) {
@@ -51,7 +54,16 @@ void GarbageSettingsModel::RecordLostSettings(const ShardView& /*before*/,
   if (std::ranges::any_of(shards, &ShardView::is_offline) &&
       std::ranges::all_of(shards, may_lack_settings)) {
     history_.emplace_back(world_.Now(), GetPossibilities({}, world_.Now()));
+    is_warning_required_ = true;
   }
+}
+
+// Without the warning, the operator still relies on the settings of the last command.
+void GarbageSettingsModel::CheckWarning(const RecoveryRecord& recovery) {
+  if (!std::exchange(is_warning_required_, false)) return;
+  RIDGEWAY_COVER("combination.garbage_settings_may_be_lost");
+  if (recovery.warnings.find("a change of the garbage settings may be lost") == std::string::npos)
+    world_.Fail("no report of the recovery warns that the garbage settings may be lost");
 }
 
 GarbageSettingsModel::Possibilities GarbageSettingsModel::GetPossibilities(TimePoint start,

@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "simulation/combinations/models/recovery_log.h"
 #include "simulation/combinations/world.h"
 
 namespace ridgeway::simulation {
@@ -27,11 +28,13 @@ class GarbageSettingsModel {
  private:
   void RecordCommand(bool is_start, const CommandRecord& command);
   void RecordLostSettings(const ShardView& before, const ShardView& after);
+  void CheckWarning(const RecoveryRecord& recovery);
 
   World& world_;
   std::vector<std::pair<TimePoint, Possibilities>> history_ = {{}};
   int running_command_count_ = 0;
-  bool has_overlap_ = false;  // Of commands, so any of them may have been the last.
+  bool has_overlap_ = false;          // Of commands, so any of them may have been the last.
+  bool is_warning_required_ = false;  // Of the current recovery.
 };
 
 }  // namespace ridgeway::simulation
