@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "client/client_factory.h"
+#include "client/control.h"
 #include "protocol/garbage_messages.h"
 #include "simulation/faults/invariant_checker.h"
 
@@ -49,12 +50,25 @@ Status GarbageChecker::StartCollectors() {
                                                  {cluster_.GetAddresses()}, {.timeout = 2s})));
   }
   Process& process = simulator_.AddMachine().Start();
-  duplicate_writer_.emplace(
-      process.GetLoop(),
-      process.Adopt(CreateAsyncClient(process.GetLoop(), process.CreateClientTransport(),
-                                      {cluster_.GetAddresses()}, {})),
-      simulator_.GetRandom());
+  AsyncClient& client = process.Adopt(CreateAsyncClient(
+      process.GetLoop(), process.CreateClientTransport(), {cluster_.GetAddresses()}, {}));
+  duplicate_writer_.emplace(process.GetLoop(), client, simulator_.GetRandom());
+  ScheduleReset(process.GetLoop(), client, request);
   return {};
+}
+
+// A new version of equal settings resets the verification, and needs no second command to end it.
+void GarbageChecker::ScheduleReset(EventLoop& loop, AsyncClient& client,
+                                   pb::ControlRequest request) {
+  pb::GarbageSettings& settings =
+      *request.mutable_garbage()->mutable_command()->mutable_configure();
+  settings.set_version(settings.version() + 1);
+  loop.StartTimer(simulator_.GetRandom().GenerateDuration({}, 2s), [=, this, &loop, &client] {
+    if (is_stopping_) return;
+    SendControlRequest(client, request, 2s, [=, this, &loop, &client](const auto&) {
+      ScheduleReset(loop, client, request);
+    });
+  });
 }
 
 void GarbageChecker::ScheduleRead(EventLoop& loop, AsyncClient& client) {
@@ -78,6 +92,7 @@ void GarbageChecker::ScheduleRead(EventLoop& loop, AsyncClient& client) {
 }
 
 std::string GarbageChecker::DescribeBacklog() {
+  is_stopping_ = true;
   duplicate_writer_->Stop();
   if (!duplicate_writer_->is_stopped()) return "the writer of duplicates is running";
   std::string backlog;

@@ -18,10 +18,11 @@ class GarbageChecker {
   GarbageChecker(Simulator& simulator, SimulatedCluster& cluster)
       : simulator_(simulator), cluster_(cluster) {}
 
-  // Enables the queue, and starts two collectors that leave some batches unacknowledged.
+  // Enables the queue, and starts two collectors that leave some batches unacknowledged. Resets
+  // the verification at random times.
   Status StartCollectors();
 
-  // Stops the DuplicateWriter. Returns which queue is not empty yet, or an empty string.
+  // Stops the DuplicateWriter and the resets. Returns which queue is not empty yet, or nothing.
   std::string DescribeBacklog();
 
   // Requires quiescence and no backlog. Returns an empty string if each location that was ever
@@ -30,11 +31,13 @@ class GarbageChecker {
 
  private:
   void ScheduleRead(EventLoop& loop, AsyncClient& client);
+  void ScheduleReset(EventLoop& loop, AsyncClient& client, pb::ControlRequest request);
 
   Simulator& simulator_;
   SimulatedCluster& cluster_;
   std::optional<DuplicateWriter> duplicate_writer_;
   std::map<uint64_t, Duration> delivery_times_;  // The first one of each object id.
+  bool is_stopping_ = false;
 };
 
 }  // namespace ridgeway::simulation
