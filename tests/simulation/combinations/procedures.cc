@@ -5,6 +5,14 @@
 namespace ridgeway::simulation {
 
 void RemoveSharingFiles(World& world, Actor& actor) {
+  for (const std::string& sealed_path : ListSealedPaths(world)) {
+    bool has_obsolete_file = false;
+    for (const auto& [object, paths] : world.observer().FindSharedObjects()) {
+      for (const std::string& path : std::span(paths).subspan(1))
+        has_obsolete_file |= !ParseTrashPath(path) && path.starts_with(sealed_path + "/");
+    }
+    if (has_obsolete_file) UnsealTree(world, actor, sealed_path);
+  }
   for (const auto& [object, paths] : world.observer().FindSharedObjects()) {
     for (const std::string& path : std::span(paths).subspan(1)) {
       const std::optional<TrashPath> trash_path = ParseTrashPath(path);
