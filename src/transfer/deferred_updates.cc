@@ -1,8 +1,11 @@
 #include "transfer/deferred_updates.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "admin/concurrent_calls.h"
 #include "admin/output.h"
@@ -42,6 +45,47 @@ RecordList ImportInBatches(Client& client, std::span<const EntryRecord* const> r
   return deferred;
 }
 
+// Imports each record once the locations that its file loses have their new owners. That takes one
+// commit for each file of a chain, and returns the records of the cycles.
+RecordList ImportInChainOrder(Client& client, const RecordList& records,
+                              const ImportOptions& options, ImportTracker& tracker) {
+  const InputIndex& input = options.locations->input();
+  std::multimap<size_t, const EntryRecord*> owners;  // By InputIndex::FindLocationIndex.
+  for (size_t first = 0; first < records.size(); first += kBatchRecordCount) {
+    std::vector<std::string> paths;
+    for (size_t index = first; index < std::min(records.size(), first + kBatchRecordCount); ++index)
+      paths.push_back(records[index]->path);
+    for (size_t index = first; const Result<Entry>& file : client.LookupMany(paths)) {
+      const EntryRecord* record = records[index++];
+      if (!file.ok()) continue;
+      for (const Location& location : file->locations) {
+        if (const auto key = input.FindLocationIndex(location)) owners.emplace(*key, record);
+      }
+    }
+  }
+  absl::flat_hash_set<const EntryRecord*> pending(records.begin(), records.end());
+  for (RecordList ready = records; !ready.empty() && !tracker.should_abort();) {
+    for (const EntryRecord* record : ready) pending.erase(record);
+    for (const EntryRecord* record : ImportInBatches(client, ready, options, tracker))
+      pending.insert(record);
+    std::set<const EntryRecord*> successors;
+    for (const EntryRecord* record : ready) {
+      if (pending.contains(record)) continue;
+      for (const Location& location : record->locations) {
+        const auto key = input.FindLocationIndex(location);
+        if (!key) continue;
+        for (auto [owner, end] = owners.equal_range(*key); owner != end; ++owner) {
+          if (pending.contains(owner->second)) successors.insert(owner->second);
+        }
+      }
+    }
+    ready.assign(successors.begin(), successors.end());
+  }
+  RecordList deferred = records;
+  std::erase_if(deferred, [&](const EntryRecord* record) { return !pending.contains(record); });
+  return deferred;
+}
+
 // The name of a file depends on its locations, so one from an earlier run counts as created.
 std::vector<EntryRecord> PlanTemporaryOwners(const std::string& directory,
                                              const RecordList& records,
@@ -75,14 +119,15 @@ Status CreateTemporaryOwners(Client& client, const std::string& directory,
   return tracker.GetStatus();
 }
 
-// Requires that every line of `input` is imported.
-Status RemoveTemporaryOwners(Client& client, const std::string& directory,
-                             const InputIndex& input) {
+// Requires that every line of the input is imported.
+Status RemoveTemporaryOwners(Client& client, const std::string& directory, LocationStates& states) {
+  const InputIndex& input = states.input();
   for (const std::unique_ptr<Scan> scan = client.List(directory);;) {
     RIDGEWAY_ASSIGN_OR_RETURN(page, scan->ReadPage());
     if (page.empty()) return client.Rmdir(directory);
     const auto remove = [&](AsyncClient& async_client, size_t index, StatusCallback done) {
       const auto& [name, entry] = page[index];
+      states.MarkMoved(entry.locations);
       async_client.Delete(
           JoinPath(directory, name), {.kept_locations = input.FindLocations(entry.locations)},
           [done = std::move(done)](const Result<Entry>& deleted) { done(deleted.status()); });
@@ -130,11 +175,18 @@ void ImportDeferredUpdates(Client& client, std::vector<EntryRecord> records,
   }
   const std::string directory = GetTemporaryOwnerDirectory(input);
   if (!deferred.empty() && tracker.GetStatus().ok()) {
-    tracker.AddImportFailure(
-        AddContext(fmt::format("files exchange locations, which needs the temporary directory {}",
-                               QuoteText(directory)),
-                   CreateTemporaryOwners(client, directory, deferred, options)));
-    deferred = ImportInBatches(client, deferred, options, tracker);
+    const Status creation = CreateTemporaryOwners(client, directory, deferred, options);
+    // A chain is faster with temporary owners, but only a cycle needs them.
+    const bool is_refused = !creation.ok() && creation.code() != ErrorCode::kUnavailable &&
+                            creation.code() != ErrorCode::kOutcomeUnknown;
+    if (is_refused) deferred = ImportInChainOrder(client, deferred, options, tracker);
+    if (!is_refused || !deferred.empty()) {
+      tracker.AddImportFailure(
+          AddContext(fmt::format("files exchange locations, which needs the temporary directory {}",
+                                 QuoteText(directory)),
+                     creation));
+      deferred = ImportInBatches(client, deferred, options, tracker);
+    }
   }
   ReportBlockedUpdates(deferred, input, tracker);
   if (tracker.should_abort() || !client.Lookup(directory).ok()) return;
@@ -144,7 +196,7 @@ void ImportDeferredUpdates(Client& client, std::vector<EntryRecord> records,
                     QuoteText(directory)));
   }
   // A concurrent run with the same input may remove it too.
-  const Status removal = RemoveTemporaryOwners(client, directory, input);
+  const Status removal = RemoveTemporaryOwners(client, directory, *options.locations);
   if (removal.code() != ErrorCode::kNotFound)
     tracker.AddImportFailure(AddContext("cannot remove " + QuoteText(directory), removal));
 }

@@ -148,6 +148,7 @@ UpdateOptions PlanUpdate(const EntryRecord& record, const Entry& entry,
     update.locations = record.locations;
     update.kept_locations = options.locations->input().FindLocations(
         SubtractLocations(entry.locations, record.locations));
+    options.locations->MarkMoved(update.kept_locations);
   }
   const bool is_exact = RemovesAbsentAttributes(record, options);
   if (!HasAttributesOf(entry, record, is_exact)) {

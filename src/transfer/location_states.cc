@@ -6,6 +6,7 @@ namespace ridgeway {
 namespace {
 
 constexpr uint8_t kWrittenFlag = 0x80;
+constexpr uint8_t kMovedFlag = 0x40;
 
 constexpr std::pair<LocationHazard, std::string_view> kHazardDescriptions[] = {
     {LocationHazard::kDelivered,
@@ -30,6 +31,16 @@ void LocationStates::MarkWritten(std::span<const Location> locations) {
 
 bool LocationStates::IsWritten(const Location& location) const {
   return (GetFlags(location) & kWrittenFlag) != 0;
+}
+
+void LocationStates::MarkMoved(std::span<const Location> locations) {
+  for (const Location& location : locations) {
+    if (const auto index = input_.FindLocationIndex(location)) flags_[*index] |= kMovedFlag;
+  }
+}
+
+bool LocationStates::IsMoved(const Location& location) const {
+  return (GetFlags(location) & kMovedFlag) != 0;
 }
 
 bool LocationStates::CanRelease(const Location& location) const {

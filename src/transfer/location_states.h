@@ -25,6 +25,10 @@ class LocationStates {
   void MarkWritten(std::span<const Location> locations);
   bool IsWritten(const Location& location) const;
 
+  // Notes that a file may lose `locations` as kept ones, which enter no queue.
+  void MarkMoved(std::span<const Location> locations);
+  bool IsMoved(const Location& location) const;
+
   // Returns true if a file can lose `location` without the loss of data that the input needs. A bad
   // line may have any location.
   bool CanRelease(const Location& location) const;

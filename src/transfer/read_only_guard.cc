@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "protocol/location_digest.h"
+#include "transfer/abandoned_moves.h"
 #include "transfer/location_states.h"
 #include "transfer/owner_check.h"
 
@@ -131,6 +132,11 @@ Status RunUnderReadOnlyGuard(Session& session, const InputIndex& input, const Im
   Status status = write_entries(options);
   Status ending =
       CheckNoFileHasReleasedLocation(session, source, digests, *starts, accepts_freed_data);
+  if (const Status release =
+          ReleaseAbandonedLocations(session, source, *options.locations, *starts);
+      !release.ok()) {
+    PrintMessage(fmt::format("warning: moved objects may never be freed: {}", release.ToString()));
+  }
   if (status.ok()) return ending;
   if (!ending.ok()) PrintMessage(ending.ToString());
   return status;

@@ -1,8 +1,11 @@
 """`import --update` takes a location from a file only after its new owner has it."""
 
+import errno
+
 import pytest
 import ridgeway
 
+from local_cluster import wait_until
 from test_garbage import create_files, drain_garbage
 
 
@@ -31,6 +34,16 @@ def update_files(cluster, objects_by_path, *arguments, suffix="", **options):
 
 def get_objects(client):
     return {path: entry.locations[0].object for path, entry in client.walk("/") if entry.locations}
+
+
+def is_over_quota(client):
+    try:
+        client.mkdir("/data/probe")
+    except OSError as error:
+        assert error.errno == errno.EDQUOT
+        return True
+    client.rmdir("/data/probe")
+    return False
 
 
 def make_rotation(file_count):
@@ -99,3 +112,15 @@ def test_each_location_of_a_failed_cycle_has_an_owner(cluster, client):
     update_files(cluster, moves)
     assert get_objects(client) == moves
     assert drain_garbage(cluster, client) == []
+
+
+@pytest.mark.parametrize("is_cycle", [False, True])
+def test_only_a_cycle_needs_room_for_temporary_owners(cluster, client, is_cycle):
+    initial_objects = get_objects(client)
+    client.set_quota("/data", entries=30)
+    wait_until(lambda: is_over_quota(client), "the quota refuses a create")
+    moves = make_rotation(30) | ({} if is_cycle else {"/data/29": 100})
+    errors = update_files(cluster, moves, expected_status=int(is_cycle)).stderr
+    assert ("quota_exceeded" in errors) == is_cycle
+    assert get_objects(client) == (initial_objects if is_cycle else moves)
+    assert drain_garbage(cluster, client) == ([] if is_cycle else [0])
