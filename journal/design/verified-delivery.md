@@ -43,9 +43,9 @@ A cluster whose loops are below 10% verifies at once, and any other after 50 tim
 Spacing the cuts by the last cut's length would have stopped the delivery for minutes after one failover. So the begin, which holds no write, measures the present commit time. If that exceeds 20 ms
 and clients write, the cut waits until 200 such times have passed since the last one. `SlowShardSpacesTheCutsWhileClientsWrite` tests it.
 
+Each import aborts a verification, so the next one [waits for a starved collector](../bugs/imports-starve-the-collector.md).
+
 ## Not done
 
 - A scan is not paced within itself, and a verification takes at most 1M locations. `peak` with a collector, 200M entries and a cut of hundreds of shards are unmeasured.
-- Each import aborts a verification, and nothing makes the next import wait for one. A model as tester stopped all delivery with one-line imports 0.1 s apart on 4M files. `status` does not warn of that.
-- A holder that loses a location through `kept_locations` does not queue it, so an entry that was dropped in its favor leaks. The same tester showed that with a writer's `import --update`.
-  To queue kept locations anyway would free them at delay 0 if their new owner comes later.
+- An `import --update` without the admin role that is killed may [leak a moved location](../bugs/import-leaks-moved-location.md).

@@ -41,6 +41,8 @@ class CallService {
   QuotaService& quotas() { return quotas_; }
   VerificationService& verification() { return verification_; }
 
+  const GarbageService& garbage() const { return garbage_; }
+
  private:
   ShardReplyCallback ToReplyCallback(raft::CallCallback respond) const;
   pb::ShardReply AnswerRead(const pb::ShardRequest& request) const;

@@ -343,7 +343,9 @@ pb::ShardSummary Replica::GetSummary() const {
   const GarbageQueue& garbage_queue = state.name_space.store().garbage_queue();
   summary.set_garbage_location_count(garbage_queue.header().location_count());
   summary.set_sweep_candidate_count(state.name_space.store().candidate_queue().location_count());
-  summary.set_is_garbage_suspended(garbage_queue.is_suspended());
+  summary.set_is_garbage_suspended(components_->leader
+                                       ? components_->leader->calls.garbage().IsDeliverySuspended()
+                                       : garbage_queue.is_suspended());
   summary.set_memory_bytes(state.name_space.tree().GetMemoryBytes());
   CountQuotas(state.name_space, summary);
   summary.set_retry_bytes(state.retries.GetBytes());

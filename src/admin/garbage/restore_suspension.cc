@@ -7,6 +7,8 @@
 #include "admin/garbage/live_locations.h"
 #include "admin/garbage/queue_start.h"
 #include "admin/interrupt.h"
+#include "admin/output.h"
+#include "admin/wait.h"
 #include "base/check.h"
 #include "base/coding.h"
 #include "base/errors.h"
@@ -22,6 +24,8 @@ constexpr Duration kMaxRetryInterval = 200ms;
 constexpr Duration kRenewalInterval = 1s;
 // If a restore without a fence still runs, it has renewed its suspension after this time.
 constexpr Duration kTakeoverDelay = 2 * kRenewalInterval;
+constexpr Duration kMaxDeliveryWait = 5min;
+constexpr Duration kSilentDeliveryWait = 5s;
 
 std::string GenerateReason(std::string_view prefix) {
   return fmt::format("{}{:08x}", prefix, static_cast<uint32_t>(GetEnvironment().GenerateRandom()));
@@ -53,10 +57,30 @@ bool MayQueueLocations(const GarbageReplies& queues) {
          });
 }
 
+// A suspension aborts the verification, so commands in close succession would stop all delivery.
+// While any shard is suspended or does not answer, no verification can run.
+void WaitForStarvedReaders(Session& session) {
+  const auto can_suspend = [&] {
+    const Result<GarbageReplies> queues = PollGarbageQueues(session);
+    return IsInterrupted() || !queues.ok() ||
+           std::ranges::none_of(*queues, &pb::GarbageReply::needs_verification) ||
+           std::ranges::any_of(*queues, [](const pb::GarbageReply& queue) {
+             return queue.error() != 0 || !queue.header().suspensions().empty();
+           });
+  };
+  if (WaitUntil(can_suspend, kSilentDeliveryWait)) return;
+  PrintMessage(
+      fmt::format("waiting up to {} minutes for a delivery of garbage, which earlier "
+                  "imports or restores have prevented",
+                  kMaxDeliveryWait / 1min));
+  WaitUntil(can_suspend, kMaxDeliveryWait - kSilentDeliveryWait, kMaxRetryInterval);
+}
+
 }  // namespace
 
 Result<RestoreSuspension> RestoreSuspension::BeginForRestore(Session& session,
                                                              const std::string& reason_prefix) {
+  WaitForStarvedReaders(session);
   RestoreSuspension suspension(session, GenerateReason(reason_prefix));
   Environment& environment = GetEnvironment();
   std::set<std::string> lasting_reasons;  // Of all restores, at the last end of one.

@@ -18,6 +18,9 @@ namespace {
 constexpr uint32_t kGarbageFenceFeatureVersion = 6;
 constexpr Duration kVoterTimeout = 250ms;
 constexpr Duration kVoterPollInterval = 1ms;
+// After this starvation of a reader, the status asks restores and imports to pause.
+constexpr Duration kMaxStarvationTime = 3s;
+constexpr Duration kStarvationWarningTime = 1min;
 
 uint64_t GetSize(const pb::SequenceRange& range) { return range.end() - range.first(); }
 
@@ -148,6 +151,7 @@ void GarbageService::HandleConfirmedRead(const pb::GarbageRequest& request,
   const pb::GarbageReply reply = ReadPage(FindDeliverablePage(), request.read_limit());
   if (!reply.ranges().empty()) cursor_ = reply.ranges().rbegin()->end();
   RIDGEWAY_CHECK(reply.ranges().empty() || cursor_ <= GetVerifiedEnd());
+  if (cursor_ > delivered_end_) demand_.RecordDelivery(context_.loop.Now());
   delivered_end_ = std::max(delivered_end_, cursor_);
   // New locations must not keep an unacknowledged batch waiting for ever.
   if (GetSize(FindPage(cursor_, GetReadableEnd())) == 0) cursor_ = 0;
@@ -155,6 +159,8 @@ void GarbageService::HandleConfirmedRead(const pb::GarbageRequest& request,
 }
 
 void GarbageService::StartProbe(raft::CallCallback respond) {
+  if (context_.state.feature_version >= kVerifiedGarbageFeatureVersion)
+    demand_.RecordProbe(context_.loop.Now(), GetDeliveryPosition(), GetDueEnd());
   const bool is_page_full =
       GetSize(FindPage(delivered_end_, GetReadableEnd())) == kMaxGarbagePageSize;
   auto wait = [this, is_page_full, respond = std::move(respond)](const pb::ShardReply&) mutable {
@@ -209,6 +215,24 @@ void GarbageService::AnswerProbes() {
   if (!probes_.empty()) timer_.Start(kVoterPollInterval, [this] { AnswerProbes(); });
 }
 
+DeliveryDemand::Position GarbageService::GetDeliveryPosition() const {
+  const uint64_t end = queue().header().next_sequence();
+  const pb::SequenceRange page = FindPage(delivered_end_, end);
+  return {.undelivered_first = GetSize(page) > 0 ? page.first() : end,
+          .suspension_count = queue().header().suspension_count()};
+}
+
+// No pause of the suspensions helps a reader that waits for a voter or for the clocks.
+Duration GarbageService::GetStarvationTime() const {
+  const DeliveryDemand::Position position = GetDeliveryPosition();
+  if (IsVoterOverdue() || position.undelivered_first >= GetDueEnd()) return {};
+  return demand_.GetStarvationTime(context_.loop.Now(), position);
+}
+
+bool GarbageService::IsDeliverySuspended() const {
+  return queue().is_suspended() || GetStarvationTime() >= kStarvationWarningTime;
+}
+
 void GarbageService::UpdateReplicatedEnd() {
   const uint64_t deliverable_end = queue().header().deliverable_end();
   while (replicated_end_ < deliverable_end) {
@@ -261,6 +285,8 @@ pb::GarbageReply GarbageService::DescribeQueue() const {
     reply.set_wall_time_us(context_.node.time.GetWallTime(context_.loop.Now()) / 1us);
   }
   reply.set_is_waiting_for_voter(IsVoterOverdue());
+  reply.set_needs_verification(!queue().is_suspended() &&
+                               GetStarvationTime() >= kMaxStarvationTime);
   reply.set_stores_fences(StoresFences(context_.state));
   reply.set_applied_index(context_.group.GetAppliedIndex());
   reply.set_index_on_all_voters(context_.group.GetIndexOnAllVoters());

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "shard/coordination/command_runner.h"
+#include "shard/garbage/delivery_demand.h"
 #include "shard/read_barrier.h"
 
 namespace ridgeway {
@@ -20,6 +21,9 @@ class GarbageService {
       : context_(context), read_barrier_(read_barrier), commands_(commands), timer_(context.loop) {}
 
   void HandleRequest(const pb::GarbageRequest& request, raft::CallCallback respond);
+
+  // True if a suspension stops the delivery now, or successive ones have stopped it for a minute.
+  bool IsDeliverySuspended() const;
 
  private:
   // A deliverable end that some voter may lack.
@@ -43,6 +47,8 @@ class GarbageService {
   // True if it is unknown whether a queued location is due.
   bool LacksTimeBounds() const;
   void AnswerProbes();
+  DeliveryDemand::Position GetDeliveryPosition() const;
+  Duration GetStarvationTime() const;
   void UpdateReplicatedEnd();
   bool IsVoterOverdue() const { return pending_ && context_.loop.Now() >= pending_->deadline; }
 
@@ -61,6 +67,7 @@ class GarbageService {
   // No page spans it, so a batch that is never acknowledged holds back no later location.
   uint64_t delivered_end_ = queue().header().deliverable_end();
   std::deque<std::pair<uint64_t, raft::CallCallback>> probes_;  // Each with the end that it awaits.
+  DeliveryDemand demand_;
   Timer timer_;
   CallbackGuard guard_;
 };

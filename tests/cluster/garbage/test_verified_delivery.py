@@ -2,17 +2,20 @@
 
 import itertools
 import random
+import subprocess
+import time
 
 import pytest
 import ridgeway
 
-from local_cluster import run_program, wait_until
+from local_cluster import get_program_path, run_program, wait_until
 from node_processes import run_nodes
 from test_garbage import create_files, drain_garbage
 from test_moved_nodes import set_key
 from test_wider_locations import fails_with_no_space
 
 MEMORY_LIMIT_MIB = 64
+CHUNK_RECORD_COUNT = 65_536  # An import writes no record before it has parsed this many.
 
 
 @pytest.fixture
@@ -107,3 +110,54 @@ def test_node_that_the_backlog_has_filled_drains_during_deletes(create_cluster):
         assert sorted(small_objects + drain_garbage(cluster, client)) == list(range(1, number + 1))
         wait_until(lambda: not fails_with_no_space(client.create, "/new", 1, locations),
                    "a create succeeds")
+
+
+def start_blocked_import(config_path, directory, first_lines, last_lines=""):
+    """The import reports bad lines to its stderr, so it blocks before `last_lines` until that is
+    read."""
+    input_path = directory / "blocked.csv"
+    input_path.write_text("path,locations\n" + first_lines + "relative,\n" * 20_000 + last_lines)
+    process = subprocess.Popen([get_program_path("ridgeway"), "--config", config_path,
+                                "--timeout=60", "import", "--update", "--keep-going", input_path],
+                               stderr=subprocess.PIPE)
+    while b"relative" not in process.stderr.readline():
+        assert process.poll() is None
+    return process
+
+
+def test_import_waits_for_a_collector_that_earlier_imports_have_starved(cluster, client, tmp_path):
+    client.delete("/data/1")
+    with start_blocked_import(cluster.config_path, tmp_path, "/data/first,7:100\n") as process:
+        assert not client.read_garbage().locations
+        time.sleep(8)  # The collector's polling interval.
+        assert not client.read_garbage().locations
+        process.communicate()
+    input_path = tmp_path / "second.csv"
+    input_path.write_text("path,locations\n/data/second,7:101\n")
+    with subprocess.Popen([get_program_path("ridgeway"), "--config", cluster.config_path,
+                           "--timeout=60", "import", input_path],
+                          stderr=subprocess.PIPE, text=True) as process:
+        assert "for a delivery of garbage" in process.stderr.readline()
+        assert drain_garbage(cluster, client) == [1]
+        assert process.wait(timeout=60) == 0
+    assert client.lookup("/data/second").locations == [(7, 101)]
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_moved_location_is_delivered_once_its_new_owner_is_gone(cluster, client, tmp_path,
+                                                                is_renamed):
+    config_path = cluster.issue_config(tmp_path, "writer", "--write", "/data")
+    first_lines = "/data/new,7:1\n/data/kept,7:2\n" + "".join(
+        f"/data/padding/{index},\n" for index in range(CHUNK_RECORD_COUNT))
+    with start_blocked_import(config_path, tmp_path, first_lines,
+                              last_lines="/data/1,7:101\n/data/2,7:102\n") as process:
+        wait_until(lambda: client.lookup_many(["/data/new"])[0], "/data/new exists")
+        if is_renamed:
+            client.rename("/data/new", "/team/renamed")
+        else:
+            client.delete("/data/new")
+        client.delete("/data/3")
+        assert drain_garbage(cluster, client, held_count=1) == [3]
+        process.communicate()
+    assert client.lookup("/data/1").locations == [(7, 101)]
+    assert drain_garbage(cluster, client, held_count=is_renamed) == ([] if is_renamed else [1])

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "client/control.h"
 #include "simulation/scenarios/garbage_fixture.h"
 #include "simulation/scenarios/open_loop_load.h"
 
@@ -21,6 +22,29 @@ class GarbageVerificationTest : public GarbageScenarioTest {
     pb::GarbageCommand command;
     is_suspended ? command.set_suspend("test") : command.set_resume("test");
     RunCommand(command);
+  }
+
+  bool IsPauseRequested() {
+    pb::ControlRequest request;
+    request.mutable_garbage()->set_shard(2);
+    bool is_requested = false;
+    const Future status = StartCall([&](auto& client, const auto& done) {
+      SendControlRequest(client, request, 10s, [&, done](const Result<pb::ControlReply>& reply) {
+        is_requested = reply.ok() && reply->garbage().replies(0).needs_verification();
+        done(reply);
+      });
+    });
+    EXPECT_EQ(test_.Wait(status), kOk);
+    return is_requested;
+  }
+
+  bool IsReportedAsSuspended(ShardId shard) {
+    bool is_reported = false;
+    VisitReplicas(test_.cluster(), [&](size_t, raft::Group& group, const Replica& replica) {
+      if (group.IsLeader() && replica.state().shard() == shard)
+        is_reported = replica.GetSummary().is_garbage_suspended();
+    });
+    return is_reported;
   }
 
   const GarbageQueue& GetQueue(ShardId shard) {
@@ -227,20 +251,40 @@ TEST_F(GarbageVerificationTest, SlowShardSpacesTheCutsWhileClientsWrite) {
   test_.simulator().RunFor(10s);  // The reads end.
 }
 
-// A known issue: each suspension, as of an import, aborts the running verification.
+// Each suspension aborts the running verification, so an import pauses if a status asks for that.
 TEST_F(GarbageVerificationTest, SuspensionsInShortSuccessionStopNoDelivery) {
   ReleaseObjects("/a", {1});
-  for (int count = 0; count < 200; ++count) {
+  for (int count = 0; count < 1000 && delivered_.empty(); ++count) {
     StartRead();
     test_.simulator().RunFor(3ms);
+    if (IsPauseRequested()) continue;
     SetSuspension(true);
     SetSuspension(false);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(delivered_.empty()), "delivered_");
+  EXPECT_THAT(delivered_, testing::Contains(1));
+  EXPECT_FALSE(IsPauseRequested());
   test_.simulator().RunFor(10s);  // The reads end.
 }
 
-// A known issue: a holder that loses a location as a kept one does not queue it again.
+TEST_F(GarbageVerificationTest, StarvedReaderIsReportedUntilItStopsPolling) {
+  ReleaseObjects("/a", {1});
+  SetSuspension(true);
+  for (int count = 0; count < 62; ++count) {
+    EXPECT_THAT(ReadGarbage()->locations, IsEmpty());
+    test_.simulator().RunFor(1s);
+  }
+  EXPECT_FALSE(IsPauseRequested());
+  SetSuspension(false);
+  EXPECT_TRUE(IsPauseRequested());
+  EXPECT_TRUE(IsReportedAsSuspended(2));
+  EXPECT_FALSE(IsReportedAsSuspended(3));
+  test_.simulator().RunFor(10s);
+  EXPECT_FALSE(IsPauseRequested());
+  EXPECT_FALSE(IsReportedAsSuspended(2));
+}
+
+// A known issue: a holder that loses a location as a kept one does not queue it again. An
+// import repairs that at its end, unless it is killed.
 TEST_F(GarbageVerificationTest, KeptLocationWhoseNewOwnerIsGoneDoesNotLeak) {
   Create("/b/old", {1});
   ReleaseObjects("/a", {1});
