@@ -37,6 +37,20 @@ An overwrite is published by the `close` of a process that has opened or written
 It now publishes for the writers' descendants, and fails for others. The rule for failed writes applies only if
 `O_TRUNC` dropped bytes: for a new file, it would lose output and protect nothing.
 
+### Shared drafts
+
+**Wrong guess:** that descriptors without changes can always continue with the published bytes. SQLite's connections share `-shm` as memory, and find the frames of `-wal` through it, so a tester lost rows in two ways.
+
+| Option | Result |
+| --- | --- |
+| Fail each `open` and lock until the present handles are closed | SQLite's last connection checkpoints without a lock of `-shm`, from the reverted index |
+| Fail all handles, as 0.3.0 did | A mapping gets `SIGBUS` after another process's exit, and a new connection still finds `-wal` and `-shm` in disagreement |
+| Publish only at the `close` of a handle that wrote | A writer's exit has the same effect as a reader's |
+| **Keep changes in place while another handle depends on them** | Chosen. The call still fails, and the next publication includes them |
+
+The staged object of a failed publication may be immutable, deleted or published, so the next change or publication copies the whole file once. That cost was not measured. After a failed sync of that object, the copy fails, since its bytes may be gone.
+An update with an unknown outcome is recognized by its locations, or it would look like another client's write. Conflicts, appends, overwrites, renames and truncations by path still discard.
+
 ## 3. Completed writes are stored
 
 | Case | Decision |

@@ -149,11 +149,12 @@ class FileSystem {
                      std::function<void(std::string_view)> deliver);
   // A failure changes nothing, except that it discards an overwrite.
   Async<Status> Write(HandleId handle_id, WriteRequest request);
-  // Publishes the file's changes durably. After a failure they are lost. No `write` of the node may
-  // be in progress.
+  // Publishes the file's changes durably. After a failure they are lost, except changes in place
+  // that another handle depends on. No `write` of the node may be in progress.
   Async<Status> Flush(HandleId handle_id, ThreadId thread = 0);
   // For each close of a descriptor. As Flush, but it leaves out an overwrite of another or a killed
-  // process, and another's partial append. It removes the `fcntl` locks of `lock_owner`.
+  // process, and another's partial append. A failure also keeps the changes of the handle's own
+  // mapping. It removes the `fcntl` locks of `lock_owner`.
   Async<Status> Close(HandleId handle_id, ThreadId thread = 0, uint64_t lock_owner = 0);
   Async<Status> Release(HandleId handle_id);
 
@@ -179,6 +180,8 @@ class FileSystem {
 
   enum class Revalidation : uint8_t { kUnchanged, kRefreshed, kStale, kMissing };
   enum class PartialAppendPolicy : uint8_t { kPublish, kKeep };
+  // kKeep leaves changes in place for the next publication, unless they conflict.
+  enum class FailurePolicy : uint8_t { kDiscard, kKeep };
 
   // For how long a lookup stands for the later requests of its system call.
   static constexpr Duration kLookupLifetime = 100ms;
@@ -202,6 +205,7 @@ class FileSystem {
   NodeInfo Describe(const Node& node) const;
   NodeInfo Register(const NodePointer& parent, std::string_view name, Entry entry,
                     TimePoint requested_at);
+  bool CanMoveNode(const NodePointer& node, const NodePointer& parent, std::string_view name);
   bool TakeRecentLookup(ThreadId thread, NodeId id);
   std::shared_ptr<PageRequest> RequestPage(const NodePointer& directory, std::string cursor);
   Async<Result<NodeInfo>> LookupEntry(NodePointer parent, std::string_view name, ThreadId thread);
@@ -236,9 +240,10 @@ class FileSystem {
   Async<Status> CheckOverwriter(NodePointer node, ThreadId thread);  // Requires its lock.
   Async<Status> PublishAtClose(Handle& handle, ThreadId thread);
 
-  // versions.cc. AdoptEntry, Revalidate and DiscardDraft require the node's lock.
+  // versions.cc. The Adopt methods, Revalidate and DiscardDraft require the node's lock.
   std::shared_ptr<Contents> CreateContents(const Entry& entry) const;
   void ReplaceDraft(OpenFile& file, Draft draft);
+  bool AdoptUncertainUpdate(Node& node, const Entry& entry);
   bool AdoptEntry(Node& node, const Entry& entry);
   Async<Result<Revalidation>> Revalidate(NodePointer node);
   bool HasAppendsInOtherVersion(const Entry& entry, const NodePointer& current) const;
@@ -259,7 +264,8 @@ class FileSystem {
 
   // publication.cc. All require the node's lock.
   Async<Status> Publish(NodePointer node,
-                        PartialAppendPolicy policy = PartialAppendPolicy::kPublish);
+                        PartialAppendPolicy policy = PartialAppendPolicy::kPublish,
+                        FailurePolicy failure_policy = FailurePolicy::kDiscard);
   Async<Result<Entry>> PublishDraft(NodePointer node, Publication& publication);
   Result<Draft::Committed> CommitAttempt(Publication& publication, const Entry& base) const;
   Async<Status> ContinueDraft(NodePointer node, Publication& publication);

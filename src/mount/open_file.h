@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
@@ -83,6 +84,14 @@ struct OpenFile {
   // Its changes were published after another client's. The draft is then a private view without
   // that client's bytes, is never committed itself, and takes only appends.
   bool has_diverged = false;
+
+  // These two are reset when no handle remains that could have a writable mapping.
+  bool is_mapped = false;  // The kernel has sent pages of a shared mapping.
+  // The blocks whose last mapped write failed. Only the kernel's pages have their bytes.
+  absl::btree_set<uint64_t> unstored_block_indexes;
+
+  // The sizes and locations of this draft's updates with an unknown outcome. At most one applies.
+  std::vector<std::pair<uint64_t, std::vector<Location>>> uncertain_updates;
 
   // A rename returns it, so that the file does not replace another without its lost changes.
   Status rename_error;

@@ -14,6 +14,20 @@ constexpr uint64_t kImpossibleVersion = uint64_t{1} << 53;
 constexpr int kMaxAncestorCount = 64;
 constexpr size_t kMaxUnreportedErrorCount = 65536;
 
+bool CanMapForWriting(const Handle* writer) { return writer->mode.can_read && writer->error.ok(); }
+
+// True if a discard of the draft would revert bytes that `writer` has written, or may rely on.
+// SQLite's idle connections, for one, find frames of the -wal file through the -shm file.
+bool DependsOnDraft(const Handle* writer) {
+  return writer->has_changes || CanMapForWriting(writer);
+}
+
+bool HasOtherDependentHandle(const OpenFile& file, const Handle& handle) {
+  return std::ranges::any_of(file.writers, [&](const Handle* writer) {
+    return writer != &handle && DependsOnDraft(writer);
+  });
+}
+
 }  // namespace
 
 Async<Result<HandleId>> FileSystem::Open(NodeId id, OpenMode mode, ThreadId thread) {
@@ -91,7 +105,9 @@ Async<Status> FileSystem::Flush(HandleId handle_id, ThreadId thread) {
     if (status.ok() && node->file->overwrite && !handle.mode.can_write) {
       status = co_await CheckOverwriter(node, thread);
     }
-    if (status.ok()) status = co_await Publish(node);
+    const bool is_shared = HasOtherDependentHandle(*node->file, handle);
+    const FailurePolicy policy = is_shared ? FailurePolicy::kKeep : FailurePolicy::kDiscard;
+    if (status.ok()) status = co_await Publish(node, PartialAppendPolicy::kPublish, policy);
   }
   if (HasAppendsInOtherVersion(node->entry, node)) co_await PublishAppends(node->entry.id, thread);
   if (const auto unreported = unreported_errors_.extract(node->entry.id);
@@ -153,8 +169,12 @@ Async<Status> FileSystem::PublishAtClose(Handle& handle, ThreadId thread) {
       return process_id == 0 || process_id == host_.GetProcessId(thread);
     });
   }
+  // The handle's own mapping outlives the close of a descriptor.
+  const bool is_shared =
+      (file.is_mapped && CanMapForWriting(&handle)) || HasOtherDependentHandle(file, handle);
   co_return co_await Publish(
-      node, is_complete ? PartialAppendPolicy::kPublish : PartialAppendPolicy::kKeep);
+      node, is_complete ? PartialAppendPolicy::kPublish : PartialAppendPolicy::kKeep,
+      is_shared ? FailurePolicy::kKeep : FailurePolicy::kDiscard);
 }
 
 Async<Status> FileSystem::Release(HandleId handle_id) {
@@ -171,8 +191,13 @@ Async<Status> FileSystem::Release(HandleId handle_id) {
   // A shared mapping can write after the last close.
   if (handle.has_changes && (is_last_writer || !file.overwrite)) {
     const bool is_abandoned = file.overwrite && file.overwrite->IsAbandoned();
-    status = co_await Publish(node, PartialAppendPolicy::kKeep);
-    if (!status.ok() && !is_abandoned && unreported_errors_.size() < kMaxUnreportedErrorCount) {
+    const bool is_shared = HasOtherDependentHandle(file, handle);
+    status = co_await Publish(node, PartialAppendPolicy::kKeep,
+                              is_shared ? FailurePolicy::kKeep : FailurePolicy::kDiscard);
+    if (!status.ok() && file.is_dirty) {  // The remaining handles publish the kept draft.
+      for (Handle* const writer : file.writers) writer->has_changes = DependsOnDraft(writer);
+    } else if (!status.ok() && !is_abandoned &&
+               unreported_errors_.size() < kMaxUnreportedErrorCount) {
       unreported_errors_[node->entry.id] = status;
     }
   }
@@ -227,6 +252,11 @@ void FileSystem::RemoveHandle(HandleId handle_id) {
   node.file->reader_count -= handle.mode.can_read;
   if (std::ranges::all_of(node.file->writers, &Status::ok, &Handle::error)) {
     node.file->rename_error = Status();
+  }
+  if (node.file->is_mapped && std::ranges::none_of(node.file->writers, CanMapForWriting)) {
+    node.file->is_mapped = false;
+    if (!node.file->unstored_block_indexes.empty()) InvalidatePages(node);
+    node.file->unstored_block_indexes.clear();
   }
   if (--node.file->handle_count > 0) return;
   RIDGEWAY_CHECK(!node.file->is_dirty || node.is_unlinked);

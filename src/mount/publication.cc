@@ -56,7 +56,8 @@ struct FileSystem::Publication {
   std::optional<Draft> tail;              // The appended bytes of a rebased draft, committed once.
   uint64_t size = 0;                      // Of the file, in the last attempt.
   std::vector<Location> draft_locations;  // Of `draft`, if it was committed.
-  std::vector<PendingObject> unused_objects;  // No file has them, or ever will.
+  std::vector<PendingObject> unused_objects;                 // No file has them, or ever will.
+  std::optional<std::vector<Location>> uncertain_locations;  // Of an update that may be applied.
 
   Result<Draft::Committed> Commit(Draft& source) {
     RIDGEWAY_ASSIGN_OR_RETURN(committed, source.Commit(cluster_id));
@@ -76,7 +77,8 @@ struct FileSystem::Publication {
   }
 };
 
-Async<Status> FileSystem::Publish(NodePointer node, PartialAppendPolicy policy) {
+Async<Status> FileSystem::Publish(NodePointer node, PartialAppendPolicy policy,
+                                  FailurePolicy failure_policy) {
   OpenFile& file = *node->file;
   if (!file.is_dirty || node->is_unlinked) co_return Status();
   if (file.overwrite && file.overwrite->IsAbandoned()) {
@@ -122,7 +124,18 @@ Async<Status> FileSystem::Publish(NodePointer node, PartialAppendPolicy policy) 
   if (!draft_status.ok()) {
     spdlog::error("cannot store {}: {}", QuoteText(calls_.GetPath(Target(node))),
                   (entry.ok() ? draft_status : entry.status()).ToString());
-    DiscardDraft(*node, draft_status);
+    const bool keeps_draft = failure_policy == FailurePolicy::kKeep && !entry.ok() &&
+                             status.code() != ErrorCode::kVersionMismatch &&
+                             file.change_kind == ChangeKind::kOther && !file.overwrite &&
+                             !file.partial_append;
+    if (keeps_draft) {
+      file.draft.DetachObjects();
+      if (publication->uncertain_locations) {
+        file.uncertain_updates.emplace_back(publication->size, *publication->uncertain_locations);
+      }
+    } else {
+      DiscardDraft(*node, draft_status);
+    }
   }
   if (publication->unused_objects.empty()) {
     host_.RunOnWorker([publication = std::move(publication)] {}, nullptr);
@@ -152,6 +165,7 @@ Async<Result<Entry>> FileSystem::PublishDraft(NodePointer node, Publication& pub
                                          keeps_time ? file.mtime_ns : loop_.GetWallTimeNs());
       Result<Entry> updated = co_await calls_.Update(Target(node), std::move(update));
       if (new_object && !IsRefusal(updated.status())) publication.RemoveUnusedObject(*new_object);
+      if (!IsRefusal(updated.status())) publication.uncertain_locations = committed->locations;
       if (updated.ok() && new_object) {
         const Status status =
             co_await RunOnWorker([&] { return store_->ConfirmObject(*new_object); });
@@ -165,6 +179,7 @@ Async<Result<Entry>> FileSystem::PublishDraft(NodePointer node, Publication& pub
     Result<Entry> entry = co_await ReadConflictingEntry(Target(node), history);
     if (!entry.ok()) co_return entry;
     if (entry->id != base.id) co_return MakeStaleError();
+    if (AdoptUncertainUpdate(*node, *entry)) base = *entry;
     const bool is_same_node = IsSameNode(base, *entry);
     if (is_same_node && !committed.ok()) co_return committed.status();
     if (!is_same_node && !publication.is_rebased && !IsRepairOf(base, *entry)) {
@@ -233,6 +248,7 @@ Async<Status> FileSystem::ContinueDraft(NodePointer node, Publication& publicati
   file.change_kind = ChangeKind::kAppends;
   file.overwrite.reset();
   file.own_attributes.reset();
+  file.uncertain_updates.clear();
   file.rename_error = Status();
   file.is_dirty = file.partial_append.has_value();
   if (file.partial_append) file.partial_append->follows_changes = false;

@@ -14,6 +14,24 @@ namespace {
 // invalidation. That page has no valid bytes.
 constexpr Duration kMaxInvalidationWait = 50ms;
 
+constexpr uint64_t kBlockBytes = 4096;  // It divides the size of a page.
+
+void SetBlocksStored(OpenFile& file, const WriteRequest& request, bool is_stored) {
+  const uint64_t end = request.offset + request.data.size();
+  for (uint64_t index = request.offset / kBlockBytes; index * kBlockBytes < end; ++index) {
+    if (is_stored) {
+      file.unstored_block_indexes.erase(index);
+    } else {
+      file.unstored_block_indexes.insert(index);
+    }
+  }
+}
+
+bool HasUnstoredBlock(const OpenFile& file, uint64_t offset, size_t byte_count) {
+  const auto index = file.unstored_block_indexes.lower_bound(offset / kBlockBytes);
+  return index != file.unstored_block_indexes.end() && *index * kBlockBytes < offset + byte_count;
+}
+
 }  // namespace
 
 Async<Status> FileSystem::Read(HandleId handle_id, uint64_t offset, size_t byte_count,
@@ -21,6 +39,12 @@ Async<Status> FileSystem::Read(HandleId handle_id, uint64_t offset, size_t byte_
   const Handle& handle = handles_.at(handle_id);  // Once `deliver` has run, Release may destroy it.
   RIDGEWAY_CO_RETURN_IF_ERROR(handle.error);
   const NodePointer node = handle.node;
+  // The kernel has evicted such a page. Its former bytes must not reappear in a mapping.
+  if (HasUnstoredBlock(*node->file, offset, byte_count)) {
+    spdlog::warn("cannot read {} at offset {}, because a write of its mapping has failed",
+                 QuoteText(calls_.GetPath(Target(node))), offset);
+    co_return Status(ErrorCode::kIoError);
+  }
   Status status = co_await ReadDraft(*node->file, offset, byte_count, deliver);
   if (status.ok()) co_return status;
 
@@ -36,7 +60,14 @@ Async<Status> FileSystem::Read(HandleId handle_id, uint64_t offset, size_t byte_
 
 Async<Status> FileSystem::Write(HandleId handle_id, WriteRequest request) {
   Handle& handle = handles_.at(handle_id);
+  OpenFile& file = *handle.node->file;
+  file.is_mapped |= request.is_mapped;
   const Result<uint64_t> offset = co_await WriteDraft(handle, request);
+  // An invalidation would revert memory that processes have already used, such as SQLite's index.
+  if (request.is_mapped && handle.error.ok() && offset.code() != ErrorCode::kVersionMismatch) {
+    SetBlocksStored(file, request, offset.ok());
+    co_return offset.status();
+  }
   if (offset.ok() && *offset == request.offset) co_return Status();
   // The kernel has already copied the bytes to its pages, at the offset of the request.
   const std::shared_ptr<Event> is_invalidated = InvalidatePages(
@@ -163,7 +194,10 @@ Async<Status> FileSystem::ChangeDraft(Handle& handle, ChangeKind kind,
 Async<Status> FileSystem::Truncate(Handle& handle, uint64_t size, ChangeKind kind,
                                    ThreadId thread) {
   const DraftChange truncate = [&](Draft& draft) { return draft.Truncate(size); };
-  co_return co_await ChangeDraft(handle, kind, thread, truncate);
+  RIDGEWAY_CO_RETURN_IF_ERROR(co_await ChangeDraft(handle, kind, thread, truncate));
+  auto& indexes = handle.node->file->unstored_block_indexes;
+  indexes.erase(indexes.lower_bound((size + kBlockBytes - 1) / kBlockBytes), indexes.end());
+  co_return Status();
 }
 
 // The truncation of O_TRUNC.

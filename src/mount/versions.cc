@@ -31,11 +31,25 @@ void FileSystem::ReplaceDraft(OpenFile& file, Draft draft) {
   host_.RunOnWorker([former = std::move(draft)] {}, nullptr);
 }
 
+// Makes `entry` that of the node if it results from an update of the node's current draft.
+bool FileSystem::AdoptUncertainUpdate(Node& node, const Entry& entry) {
+  OpenFile& file = *node.file;
+  if (std::ranges::count(file.uncertain_updates, std::pair(entry.size, entry.locations)) == 0) {
+    return false;
+  }
+  RIDGEWAY_CHECK(file.is_dirty && file.draft.is_detached());
+  file.uncertain_updates.clear();
+  file.published_size = entry.size;
+  nodes_.SetEntry(node, entry);
+  return true;
+}
+
 // Makes `entry` that of the node if it has the node's bytes, at any locations. Otherwise an open
 // node takes only the mode, the owner and the user attributes of its file.
 bool FileSystem::AdoptEntry(Node& node, const Entry& entry) {
   if (node.entry.id != entry.id) return false;
   OpenFile* const file = node.file.get();
+  if (file && !file->uncertain_updates.empty()) AdoptUncertainUpdate(node, entry);
   const bool is_same_node = IsSameNode(node.entry, entry);
   if (!is_same_node && !(file && !file->has_diverged && IsRepairOf(node.entry, entry))) {
     if (file) file->own_attributes = entry.GetAttributes();
@@ -124,9 +138,13 @@ void FileSystem::DiscardDraft(Node& node, const Status& error) {
   if (!is_log) file.rename_error = error;
   if (file.has_diverged) {
     file.draft.DropTail(file.published_size);
+  } else if (file.draft.is_detached()) {
+    ReplaceDraft(file, Draft(CreateContents(node.entry)));
   } else {
     ReplaceDraft(file, file.draft.GetOriginal());
   }
+  file.uncertain_updates.clear();
+  file.unstored_block_indexes.clear();
   file.is_dirty = false;
   file.overwrite.reset();
   file.partial_append.reset();

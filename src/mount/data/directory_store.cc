@@ -6,6 +6,7 @@
 #include <sodium.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "base/check.h"
@@ -118,9 +119,9 @@ class DirectoryStore final : public ObjectStore {
   }
 
   // Creates the staging entry, and moves `file` to its location, durably. Unless `has_name`, it has
-  // no link at `staging_path`.
+  // no link at `staging_path`. Sets `has_failed_sync` if the sync of `file` fails.
   Status MoveObject(int file, const std::string& staging_path, bool has_name,
-                    const PendingObject& object);
+                    const PendingObject& object, std::atomic<bool>& has_failed_sync);
 
  private:
   std::string GetPath(const Location& location) const {
@@ -154,6 +155,15 @@ class StagedFile final : public LocalFile<StagedObject> {
     if (has_name_ && !is_committed_) unlink(path_.c_str());
   }
 
+  Status Read(uint64_t offset, std::span<char> buffer) override {
+    if (!has_failed_sync_) return LocalFile::Read(offset, buffer);
+    return Status(ErrorCode::kIoError, fmt::format("the sync of {} has failed", QuoteText(path_)));
+  }
+
+  uint64_t SkipHole(uint64_t offset) override {
+    return has_failed_sync_ ? offset : LocalFile::SkipHole(offset);
+  }
+
   Status Write(uint64_t offset, std::string_view data) override {
     RIDGEWAY_CHECK(!is_committed_);
     return WriteFully(file_.get(), offset, data, path_).ok() ? Status()
@@ -171,10 +181,12 @@ class StagedFile final : public LocalFile<StagedObject> {
     constexpr unsigned kFlags =
         SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
     if (sync_file_range(file_.get(), 0, 0, kFlags) != 0 && errno != ENOSYS) {
+      has_failed_sync_ = true;
       return MakeStoreError("write", path_);
     }
     const PendingObject object{location_, cluster_id};
-    if (Status status = store_.MoveObject(file_.get(), path_, has_name_, object); !status.ok()) {
+    if (Status status = store_.MoveObject(file_.get(), path_, has_name_, object, has_failed_sync_);
+        !status.ok()) {
       std::ignore = store_.DeleteObject(object);
       return status;
     }
@@ -187,6 +199,7 @@ class StagedFile final : public LocalFile<StagedObject> {
   const bool has_name_;
   const Location location_;
   bool is_committed_ = false;
+  std::atomic<bool> has_failed_sync_ = false;  // The kernel may have dropped written bytes.
 };
 
 Result<std::shared_ptr<StagedObject>> DirectoryStore::CreateObject() {
@@ -209,7 +222,7 @@ Result<std::shared_ptr<StagedObject>> DirectoryStore::CreateObject() {
 }
 
 Status DirectoryStore::MoveObject(int file, const std::string& staging_path, bool has_name,
-                                  const PendingObject& object) {
+                                  const PendingObject& object, std::atomic<bool>& has_failed_sync) {
   const std::string entry_path = GetEntryPath(object);
   if (!Descriptor(open(entry_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666)).IsOpen()) {
     return MakeStoreError("create", entry_path);
@@ -221,7 +234,10 @@ Status DirectoryStore::MoveObject(int file, const std::string& staging_path, boo
                               : linkat(AT_FDCWD, fmt::format("/proc/self/fd/{}", file).c_str(),
                                        AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW);
   if (result != 0) return MakeStoreError("commit the staged object", staging_path);
-  if (fsync(file) != 0) return MakeStoreError("sync", path);
+  if (fsync(file) != 0) {
+    has_failed_sync = true;
+    return MakeStoreError("sync", path);
+  }
   RIDGEWAY_RETURN_IF_ERROR(ToStoreError(SyncParentDirectory(path)));
   return ToStoreError(SyncAncestors(directory));
 }

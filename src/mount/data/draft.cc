@@ -100,6 +100,7 @@ Status Draft::Truncate(uint64_t size) {
     staged_ = nullptr;
     kept_part_count_ = 0;
     kept_bytes_ = 0;
+    needs_copy_ = false;
   } else {
     RIDGEWAY_RETURN_IF_ERROR(StageFrom(size, std::min(size, size_)));
     RIDGEWAY_RETURN_IF_ERROR(staged_->Resize(size - kept_bytes_));
@@ -128,6 +129,7 @@ void Draft::DropTail(uint64_t size) {
 }
 
 void Draft::ReplaceBase(std::shared_ptr<Contents> base) {
+  if (is_detached_) return;
   RIDGEWAY_CHECK(base->size() == base_->size());
   base_ = std::move(base);
   kept_part_count_.reset();
@@ -156,6 +158,7 @@ Result<Draft> Draft::ExtractTail(uint64_t start) {
 }
 
 Result<Draft::Committed> Draft::Commit(uint64_t cluster_id) {
+  if (needs_copy_) RIDGEWAY_RETURN_IF_ERROR(Restage({}, size_));
   if (!kept_part_count_) RIDGEWAY_RETURN_IF_ERROR(AlignToBase());
   Committed committed{base_->locations()};
   committed.locations.resize(*kept_part_count_);
@@ -186,6 +189,7 @@ Status Draft::AlignToBase() {
 }
 
 Status Draft::StageFrom(uint64_t offset, uint64_t end) {
+  if (needs_copy_) return Restage({}, end);
   if (staged_ && offset >= kept_bytes_) return {};
   offset = std::min(offset, kept_bytes_);
   std::vector<uint64_t> sizes = offset > 0 ? base_->GetPartSizes() : std::vector<uint64_t>();
@@ -204,6 +208,7 @@ Status Draft::Restage(std::span<const uint64_t> kept_sizes, uint64_t end) {
   RIDGEWAY_RETURN_IF_ERROR(CopyRange(*this, start, end, *staged, 0));
   staged_ = std::move(staged);
   committed_object_.reset();
+  needs_copy_ = false;
   kept_part_count_ = kept_sizes.size();
   kept_bytes_ = start;
   size_ = end;

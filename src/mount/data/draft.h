@@ -49,6 +49,11 @@ class Draft final : public ByteSource {
   // Makes later appends independent of the base's objects, which they would otherwise merge.
   Status StageEmptyTail();
 
+  // For a draft whose copy may have been committed, deleted or published. The next change or Commit
+  // copies all bytes to a new object. ReplaceBase then has no effect, and GetOriginal is invalid.
+  void DetachObjects() { is_detached_ = needs_copy_ = true; }
+  bool is_detached() const { return is_detached_; }
+
   // These four do not block. The first returns the draft without its changes.
   Draft GetOriginal() const { return Draft(base_); }
   // Drops appended bytes. Only appends may follow, and no Commit.
@@ -79,6 +84,8 @@ class Draft final : public ByteSource {
   std::optional<size_t> kept_part_count_;          // Unknown after a change of the base.
   uint64_t kept_bytes_;
   uint64_t size_;
+  bool is_detached_ = false;
+  bool needs_copy_ = false;
 };
 
 }  // namespace ridgeway::mount

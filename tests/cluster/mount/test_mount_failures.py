@@ -64,7 +64,8 @@ def test_rename_fails_while_a_descriptor_has_lost_its_changes(mount, client, dir
 
 def test_refused_commit_fails_only_the_descriptors_that_wrote(mount, client, directory):
     (mount / "file").write_bytes(b"former")
-    with open(mount / "file", "rb", 0) as reader, open(mount / "file", "r+b", 0) as updater:
+    with open(mount / "file", "rb", 0) as reader, \
+            open(os.open(mount / "file", os.O_WRONLY), "wb", 0) as updater:
         writer = open(mount / "file", "r+b", 0)
         writer.write(b"lost changes")
         assert os.pread(reader.fileno(), 99, 0) == b"lost changes"
@@ -75,6 +76,88 @@ def test_refused_commit_fails_only_the_descriptors_that_wrote(mount, client, dir
         wait_until(lambda: os.pread(reader.fileno(), 99, 0) == b"former", "the former bytes")
         updater.write(b"F")
         assert reader.read() == (mount / "file").read_bytes() == b"Former"
+
+
+@pytest.mark.parametrize("fault", ["refusal", "full store"])
+@pytest.mark.parametrize("is_inherited", [False, True])
+def test_failed_close_reverts_no_mapping(mount, other_mount, client, directory, fault,
+                                         is_inherited):
+    (mount / "file").write_bytes(b"old old")
+    with open(mount / "file", "r+b", 0) as file:
+        other = os.dup(file.fileno()) if is_inherited else os.open(mount / "file", os.O_RDWR)
+        address = map_file(file.fileno(), 7)
+        ctypes.memmove(address, b"new", 3)
+        with refuse_commits(client, directory) if fault == "refusal" else fill_store(mount):
+            with expect_errno(errno.EROFS if fault == "refusal" else errno.ENOSPC):
+                os.close(other)
+        assert (mount / "file").read_bytes() == ctypes.string_at(address, 7) == b"new old"
+        ctypes.memmove(address + 4, b"end", 3)
+        LIBC.munmap(address, 7)
+        with suppress(OSError):  # The kernel reports a failed page to each descriptor once.
+            os.fsync(file.fileno())
+        os.fsync(file.fileno())
+        assert (other_mount / "file").read_bytes() == b"new end"
+
+
+def test_evicted_page_of_a_failed_mapped_write_is_unreadable(mount):
+    (mount / "file").write_bytes(b"old")
+    with open(mount / "file", "rb", 0) as reader:
+        with FileProcess() as writer:
+            assert writer.run_call("open", str(mount / "file"), os.O_RDWR) is None
+            with fill_store(mount):
+                assert writer.run_call("write_mapping", b"new", 0) is None
+                assert writer.run_call("fsync") == "ENOSPC"
+            os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            with expect_errno(errno.EIO):
+                reader.read()
+
+        def has_published_bytes():
+            with suppress(OSError):
+                return os.pread(reader.fileno(), 9, 0) == b"old"
+
+        wait_until(has_published_bytes, "the release of the writer")
+
+
+def test_failed_close_keeps_the_writes_of_another_descriptor(mount, other_mount, client, directory):
+    (mount / "file").write_bytes(b"old old")
+    with open(mount / "file", "r+b", 0) as writer:
+        other = os.open(mount / "file", os.O_RDWR)
+        writer.write(b"new")
+        with refuse_commits(client, directory), expect_errno(errno.EROFS):
+            os.close(other)
+        assert (mount / "file").read_bytes() == b"new old"
+        writer.write(b" end")
+    assert (other_mount / "file").read_bytes() == b"new end"
+
+
+@pytest.mark.parametrize("call", ["close", "fsync"])
+def test_idle_updater_inherits_refused_changes(mount, other_mount, client, directory, call):
+    (mount / "file").write_bytes(b"old")
+    with open(mount / "file", "r+b", 0) as updater:
+        with FileProcess() as writer:
+            assert writer.run_call("open", str(mount / "file"), os.O_RDWR) is None
+            assert writer.run_call("write", b"new") == 3
+            with refuse_commits(client, directory):
+                assert writer.run_call(call) == "EROFS"
+                writer.kill()
+                assert updater.read() == b"new"
+                assert (other_mount / "file").read_bytes() == b"old"
+    assert (other_mount / "file").read_bytes() == b"new"
+
+
+@pytest.mark.xfail(strict=True, reason="a failed fsync discards frames that the -shm file indexes")
+def test_refused_checkpoint_of_the_only_sqlite_connection(mount, client, directory):
+    with closing(sqlite3.connect(mount / "data.db", isolation_level=None)) as connection:
+        connection.executescript("""
+            pragma journal_mode=wal; create table rows (value); insert into rows values (1);
+            pragma synchronous=normal; insert into rows values (zeroblob(20000))""")
+        with refuse_commits(client, directory), pytest.raises(sqlite3.OperationalError):
+            connection.execute("pragma wal_checkpoint")
+        assert subprocess.run([sys.executable, "-c", f"""
+import sqlite3
+connection = sqlite3.connect({str(mount / "data.db")!r})
+assert connection.execute("pragma integrity_check").fetchall() == [("ok",)]"""],
+                              timeout=120).returncode == 0
 
 
 @pytest.mark.parametrize("event", ["refusal", "repair", "other host"])

@@ -70,9 +70,16 @@ class FileModel:
         version.is_overwrite, version.may_lag = False, True
         return error
 
-    def publish(self, version):
+    def keeps_refused_draft(self, version, caller):
+        return "other" in version.changes and not version.is_overwrite and any(
+            each is not caller and not each.error and (each.has_changes or each.flags & os.O_RDWR)
+            for each in self.list_descriptors(version))
+
+    def publish(self, version, caller=None):
         if not version.changes:
             return None
+        if self.commit_error and caller and self.keeps_refused_draft(version, caller):
+            return self.commit_error
         if self.commit_error:
             return self.discard(version, self.commit_error)
         if version.has_diverged or version.identity != self.identity:
@@ -142,7 +149,7 @@ class FileModel:
     def sync(self, descriptor):
         is_foreign_overwrite = descriptor.version.is_overwrite and descriptor.flags == READ
         error = descriptor.error or (
-            "EIO" if is_foreign_overwrite else self.publish(descriptor.version))
+            "EIO" if is_foreign_overwrite else self.publish(descriptor.version, descriptor))
         self.publish_appends(descriptor.host, descriptor.version)
         return error
 

@@ -408,5 +408,41 @@ TEST(FileSystemTest, AppendsOfThreeHostsAppearOnceUnderFaults) {
   EXPECT_GT(timeout_count, 0);
 }
 
+TEST(FileSystemTest, SharedDraftContinuesAfterAnUpdateWithAnUnknownOutcome) {
+  for (const std::string_view next_call : {"lookup", "flush", "discard"}) {
+    SCOPED_TRACE(next_call);
+    Scenario scenario;
+    scenario.Create("/file");
+    MemoryStore store;
+    SimulatedMount mount(scenario, store, Options(), 300ms);
+    SimulatedMount other(scenario, store);
+    const HandleId writer = mount.OpenFile("file", kReadWrite);
+    const HandleId idle = mount.OpenFile("file", kReadWrite);
+    const NodeId id = mount.Find(kRootNodeId, "file");
+    ASSERT_TRUE(mount.Run(mount->Write(writer, {.offset = 0, .data = "old"})).ok());
+    scenario.simulator().GetNetwork().SetFilter([](const simulation::Message& message) {
+      return message.kind != simulation::MessageKind::kClientReply;
+    });
+    ASSERT_EQ(mount.Run(mount->Close(idle)).code(), ErrorCode::kOutcomeUnknown);
+    scenario.UnblockCalls();
+    scenario.simulator().RunFor(2s);
+    ASSERT_TRUE(mount.Run(mount->Release(idle)).ok());
+    ASSERT_TRUE(mount.Run(mount->Write(writer, {.offset = 0, .data = "newer"})).ok());
+    EXPECT_EQ(other.ReadFile(kRootNodeId, "file"), "old");
+    if (next_call != "flush") {
+      EXPECT_EQ(mount.Find(kRootNodeId, "file"), id);
+    }
+    if (next_call == "discard") {
+      const HandleId reader = mount.OpenFile("file", kReadOnly);
+      ASSERT_TRUE(other.Run(other.Append("file", "!")).ok());
+      EXPECT_EQ(mount.Run(mount->Flush(writer)).code(), ErrorCode::kVersionMismatch);
+      EXPECT_EQ(mount.ReadHandle(reader), "old");
+    } else {
+      EXPECT_TRUE(mount.Run(mount->Flush(writer)).ok());
+      EXPECT_EQ(other.ReadFile(kRootNodeId, "file"), "newer");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ridgeway::mount
