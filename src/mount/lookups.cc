@@ -74,6 +74,10 @@ Async<Result<NodeInfo>> FileSystem::LookupEntry(NodePointer parent, std::string_
       locked = moved;
       continue;
     }
+    if (moved && !CanMoveNode(moved, parent, name)) {
+      nodes_.MarkStale(*moved);
+      continue;
+    }
     if (moved) {
       nodes_.Reattach(moved, parent, name);
       node = moved;
@@ -98,6 +102,14 @@ Async<Result<NodeInfo>> FileSystem::LookupEntry(NodePointer parent, std::string_
     has_published = true;
     locked = nullptr;
   }
+}
+
+// False if the kernel may still reach `node` by another path, whose calls would then change the
+// file at `name`. A request does not say which name it has used.
+bool FileSystem::CanMoveNode(const NodePointer& node, const NodePointer& parent,
+                             std::string_view name) {
+  return options_.file_ttl == 0s ||
+         calls_.GetPath(Target(node)) == calls_.GetPath(Target(parent, name));
 }
 
 // True if a lookup of the node has preceded this request in the thread's system call.
@@ -228,6 +240,7 @@ NodeInfo FileSystem::Register(const NodePointer& parent, std::string_view name, 
                               TimePoint requested_at) {
   const NodePointer node = nodes_.Register(parent, name, std::move(entry));
   node->refreshed_at = std::max(node->refreshed_at, requested_at);
+  if (node->file) node->file->has_reported_mtime = true;  // The kernel answers `fstat` from this.
   return Describe(*node);
 }
 

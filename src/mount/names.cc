@@ -202,7 +202,9 @@ Async<Status> FileSystem::Rename(NodeId parent_id, std::string name, NodeId new_
     co_return replaced.status();
   }
   DetachRemoved(destinations, destination && *replaced && (*replaced)->id == destination->entry.id);
-  for (const NodePointer& version : sources) nodes_.Move(version, new_parent, new_name);
+  for (const NodePointer& version : sources) {
+    if (CanMoveNode(version, parent, name)) nodes_.Move(version, new_parent, new_name);
+  }
   co_return Status();
 }
 

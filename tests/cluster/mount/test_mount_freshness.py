@@ -205,6 +205,31 @@ def test_open_file_is_found_below_a_new_directory(create_mount, other_mount, is_
             fcntl.lockf(first, fcntl.LOCK_EX, 1)
 
 
+@pytest.mark.parametrize("backup_name", ["moved", "moved-again"])
+def test_write_to_a_cached_name_spares_the_renamed_file(create_mount, other_mount, backup_name):
+    mount = create_mount("--file-ttl", 600)
+    (other_mount / "file").write_bytes(b"first")
+    with open(mount / "file", "rb") as reader:
+        os.rename(other_mount / "file", other_mount / "moved")
+        (other_mount / "file").write_bytes(b"second")
+        os.stat(mount / "moved")
+        os.rename(mount / "moved", mount / backup_name)
+        (mount / "file").write_bytes(b"third")
+        assert {name: (other_mount / name).read_bytes() for name in os.listdir(other_mount)} == {
+            backup_name: b"first", "file": b"third"}
+        assert reader.read() == b"first"
+
+
+def test_close_keeps_the_time_that_fstat_took_from_a_lookup(mount):
+    with open(mount / "file", "wb", 0) as file:
+        started_at = time.monotonic()
+        file.write(b"data")
+        os.stat(mount / "file")
+        reported_ns = os.fstat(file.fileno()).st_mtime_ns
+    is_late = time.monotonic() - started_at >= 1  # The manual's limit.
+    assert is_late or os.stat(mount / "file").st_mtime_ns == reported_ns
+
+
 def test_call_by_path_reaches_the_replacement_of_a_directory(create_mount, client, directory):
     mount = create_mount("--directory-ttl", 600)
     (mount / "run").mkdir()
