@@ -2,7 +2,6 @@
 
 #include "base/trash_path.h"
 #include "simulation/combinations/feature.h"
-#include "simulation/combinations/models/object_store.h"
 #include "simulation/combinations/models/recovery_log.h"
 
 namespace ridgeway::simulation {
@@ -15,7 +14,6 @@ class SharedObjectChecker final : public Feature {
   using Feature::Feature;
 
   void StartObserving() override {
-    store_ = &world_.GetModel<ObjectStore>();
     world_.GetModel<RecoveryLog>().recovery_completed.Subscribe(this,
                                                                 &SharedObjectChecker::CheckReport);
     world_.command_started.Subscribe(this, &SharedObjectChecker::RecordCommand);
@@ -42,21 +40,41 @@ class SharedObjectChecker final : public Feature {
   void CheckSuspension(const ShardView& before, const ShardView& after) {
     if (before.is_offline() && !after.is_offline() && after.garbage.settings().version() > 0) {
       recovered_paths_ = world_.observer().FindSharedObjects();
-      online_time_ = Now();
     }
+    if (!recovered_paths_.empty()) ForgetUnsharedObjects();
     if (is_recovery_waiting_ && CanHaveGarbage(after) && after.garbage.suspensions().empty()) {
       world_.Fail("shard {} delivers garbage, although the recovery has found shared locations",
                   after.id);
     }
   }
 
+  // The recovery searches one cut, which can precede a later owner, such as a restored file. So the
+  // report must name the objects that were shared without interruption. A file that moves between
+  // shards is temporarily only in an intent.
+  void ForgetUnsharedObjects() {
+    std::map<ObjectId, std::set<EntryId>> owner_ids;
+    std::set<ObjectId> unmarked_objects;
+    const auto add_owners = [&](const std::map<EntryId, EntryView>& entries) {
+      for (const auto& [id, entry] : entries) {
+        for (const ObjectId object : entry.objects) {
+          if (!recovered_paths_.contains(object)) continue;
+          owner_ids[object].insert(id);
+          if (!entry.is_shared) unmarked_objects.insert(object);
+        }
+      }
+    };
+    for (const auto& [shard_id, shard] : world_.observer().shards()) {
+      add_owners(shard.entries);
+      for (const auto& [intent_id, intent] : shard.intents) add_owners(intent.incoming_entries);
+    }
+    std::erase_if(recovered_paths_, [&](const auto& item) {
+      return owner_ids[item.first].size() < 2 || !unmarked_objects.contains(item.first);
+    });
+  }
+
   void CheckReport(const RecoveryRecord& recovery) {
     for (const auto& [object, paths] : world_.observer().FindSharedObjects()) {
-      // A writer without a guard can add an owner after the recovery's search.
-      if (!recovered_paths_.contains(object) ||
-          store_->GetObject(object).unguarded_write_time > online_time_) {
-        continue;
-      }
+      if (!recovered_paths_.contains(object)) continue;
       const bool has_moved = recovered_paths_[object] != paths;
       if (recovery.warnings.find(has_moved ? "location" : GetOriginalPath(paths.front())) !=
           std::string::npos)
@@ -67,8 +85,6 @@ class SharedObjectChecker final : public Feature {
     recovered_paths_.clear();
   }
 
-  ObjectStore* store_ = nullptr;
-  TimePoint online_time_;
   bool is_recovery_waiting_ = false;
   std::map<ObjectId, std::vector<std::string>> recovered_paths_;
 };

@@ -78,7 +78,6 @@ void ObjectStore::RecordDuplicate(EntryId id, const EntryView& entry, ObjectId o
     return false;
   });
   object.has_duplicate |= is_unguarded;
-  if (is_unguarded) object.unguarded_write_time = world_.Now();
   if (has_owner) return;
   if (is_unguarded && IsWithinDelay(object)) {
     RIDGEWAY_COVER("combination.object_reused_within_delay");

@@ -28,7 +28,6 @@ class ObjectStore {
     bool has_duplicate = false;          // A second file has got it, and not both were marked.
     TimePoint duplicate_time;            // When that first happened.
     std::optional<TimePoint> loss_time;  // When a shard last lost it.
-    TimePoint unguarded_write_time;      // When a file with kDuplicatePrefix last got it.
   };
 
   // A staged file that was created after all marked files had lost its `objects`, or a later marked
