@@ -21,6 +21,8 @@ class MemoryLimits final : public Feature {
     options.measure_usage = [this, index] { return ProcessUsage{MeasureNode(index)}; };
   }
 
+  void StartObserving() override { has_cluster_ = true; }
+
   void RunActivePhase(Actor& actor) override {
     const size_t padding_count = random_.GenerateBetween(50, 400);
     while (WaitForNextAction(actor, 700ms)) {
@@ -37,9 +39,8 @@ class MemoryLimits final : public Feature {
   }
 
  private:
-  // At the end, and for a recovery, the operator provides enough memory.
   uint64_t MeasureNode(size_t index) {
-    if (!world_.IsActive() || world_.forbids_faults()) return 0;
+    if (!has_cluster_) return 0;
     std::map<ShardId, uint64_t> largest_states;
     std::set<ShardId> local_shards;
     uint64_t state_bytes = 0;
@@ -50,22 +51,35 @@ class MemoryLimits final : public Feature {
       local_shards.insert(state.shard());
       state_bytes += state.GetBytes();
     });
+    // A lagging replica needs the memory of a current one.
+    uint64_t current_state_bytes = 0;
+    for (const ShardId shard : local_shards) current_state_bytes += largest_states[shard];
+    // At the end, and for a recovery, the operator provides memory for all that the node has. The
+    // limit then applies only to a snapshot, which a garbage backlog can make that large.
+    if (!world_.IsActive() || world_.forbids_faults()) {
+      RecordRequiredBytes(current_state_bytes - state_bytes, last_snapshot_spare_times_[index]);
+      return 0;
+    }
+    last_snapshot_spare_times_[index] = Now();
     uint64_t other_bytes = limit_bytes_ * other_percent_ / 100;
     if (Now() < peak_end_)
       other_bytes = std::max(other_bytes + state_bytes, limit_bytes_ * 88 / 100) - state_bytes;
-    // A lagging replica needs the memory of a current one.
-    uint64_t required_bytes = other_bytes;
-    for (const ShardId shard : local_shards) required_bytes += largest_states[shard];
-    if (required_bytes < kShortageFraction * limit_bytes_) last_spare_times_[index] = Now();
-    if (last_spare_times_[index] + kShortageDuration < Now()) world_.last_shortage_time = Now();
+    RecordRequiredBytes(other_bytes + current_state_bytes, last_spare_times_[index]);
     return other_bytes + state_bytes;
+  }
+
+  void RecordRequiredBytes(uint64_t required_bytes, TimePoint& last_spare_time) {
+    if (required_bytes < kShortageFraction * limit_bytes_) last_spare_time = Now();
+    if (last_spare_time + kShortageDuration < Now()) world_.last_shortage_time = Now();
   }
 
   PathGenerator paths_{world_};
   const uint64_t limit_bytes_ = random_.GenerateBetween(1'000'000, 3'000'000);
   const uint64_t other_percent_ = random_.GenerateBetween(55, 78);
   std::map<size_t, TimePoint> last_spare_times_;
+  std::map<size_t, TimePoint> last_snapshot_spare_times_;
   TimePoint peak_end_;
+  bool has_cluster_ = false;
 };
 
 const FeatureRegistration<MemoryLimits> kRegistration("memory_limits", 0.2);
