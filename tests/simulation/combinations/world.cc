@@ -11,6 +11,9 @@ namespace ridgeway::simulation {
 namespace {
 
 constexpr Duration kPhasePollInterval = 500ms;
+// The features run at their full rate for this long after the start of a long outage, and
+// before and after its end.
+constexpr Duration kOutageMargin = 10s;
 
 int RunProgram(const std::vector<std::string>& arguments) {
   std::vector<const char*> pointers = {"ridgeway", "--json", "--config", "client.toml"};
@@ -87,6 +90,12 @@ void World::SkipTime(Actor& actor, Duration duration) {
 
 void World::ExtendActivePhase(Duration min_remaining_time) {
   if (IsActive()) active_end_ = std::max(active_end_, GetRunningTime() + min_remaining_time);
+}
+
+void World::ExtendForLongOutage(Duration outage_duration) {
+  throttle_start_ = std::max(active_end_, GetRunningTime() + kOutageMargin);
+  throttle_end_ = GetRunningTime() + outage_duration - kOutageMargin;
+  ExtendActivePhase(outage_duration + kOutageMargin);
 }
 
 bool World::SleepWhileActive(Actor& actor, Duration duration) {
@@ -201,6 +210,8 @@ bool World::TryBeginExclusiveFault() {
 
 void World::ForbidOtherFaults() {
   forbids_faults_ = true;
+  if (GetRunningTime() < std::exchange(throttle_end_, {}))
+    active_end_ = std::max(throttle_start_, GetRunningTime() + kOutageMargin);
   faults_->EndAllFaults();
 }
 

@@ -73,6 +73,15 @@ class World {
   void ExtendActivePhase(Duration min_remaining_time);
   bool IsActive() const { return !has_failed() && GetRunningTime() < active_end_; }
 
+  // Extends the active phase beyond an outage of minutes. The features are throttled from the end
+  // of the normal phase until shortly before the outage ends, because each commit costs the
+  // checkers time in proportion to the number of entries. ForbidOtherFaults ends the outage and the
+  // extension.
+  void ExtendForLongOutage(Duration outage_duration);
+  bool IsThrottled() const {
+    return throttle_start_ <= GetRunningTime() && GetRunningTime() < throttle_end_;
+  }
+
   // Returns false, and early, if the active phase ends.
   bool SleepWhileActive(Actor& actor, Duration duration);
 
@@ -168,6 +177,8 @@ class World {
   size_t domain_count_ = 0;
   Duration skipped_time_{};
   Duration active_end_{};
+  Duration throttle_start_{};
+  Duration throttle_end_{};
   bool has_exclusive_fault_ = false;
   bool forbids_faults_ = false;
   std::string failure_;

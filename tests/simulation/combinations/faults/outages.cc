@@ -48,7 +48,7 @@ class Outages final : public Feature {
     if (!std::exchange(has_long_fault_left_, false))
       return random_.GenerateDuration(mean_interval / 4, 3 * mean_interval);
     const Duration duration = random_.GenerateDuration(1min, 6min);
-    world_.ExtendActivePhase(duration + 10s);
+    world_.ExtendForLongOutage(duration);
     RIDGEWAY_COVER("combination.outage_of_minutes");
     return duration;
   }
