@@ -4,29 +4,14 @@
 #include <iterator>
 
 #include "base/coverage.h"
-#include "raft/snapshot/snapshot_verifier.h"
 
 namespace ridgeway::raft {
 
 std::vector<FileCheck> FileRepairer::CreateFileChecks() {
   std::vector<FileCheck> checks;
-  for (const auto& [id, replica] : directory_.GetReplicas()) {
-    const ReplicaSnapshots& snapshots = replica.GetSnapshots();
-    if (!snapshots.HasIntactFile()) continue;
-    const auto report_failure = [this, group = id,
-                                 count = snapshots.GetSnapshotCount()](const Status& error) {
-      HostedReplica* owner = directory_.FindReplica(group);
-      if (owner != nullptr && owner->GetSnapshots().HasIntactFile() &&
-          owner->GetSnapshots().GetSnapshotCount() == count &&
-          (error.code() != ErrorCode::kExists || !owner->GetSnapshots().MayHaveNewerFile())) {
-        owner->GetSnapshots().MarkFileDamaged(error);
-      }
-    };
-    SnapshotVerifier verifier(host_.file_system, id, replica.GetState().log.GetBase().index,
-                              snapshots.GetFilePosition());
-    checks.push_back({snapshots.GetFileBytes(),
-                      std::bind_front(&SnapshotVerifier::VerifyNextBlocks, std::move(verifier)),
-                      report_failure});
+  for (auto& [id, replica] : directory_.GetReplicas()) {
+    if (std::optional<FileCheck> check = replica.GetSnapshots().CreateFileCheck())
+      checks.push_back(*std::move(check));
   }
   // A pass starts at the end. If a stop interrupts it, a peer can replace a snapshot, but no vote.
   std::ranges::move(host_.log->CreateFileChecks(), std::back_inserter(checks));

@@ -6,6 +6,7 @@
 #include "base/coverage.h"
 #include "raft/incarnation.h"
 #include "raft/snapshot/file_snapshot_source.h"
+#include "raft/snapshot/snapshot_verifier.h"
 
 namespace ridgeway::raft {
 namespace {
@@ -104,6 +105,25 @@ void ReplicaSnapshots::RunDuePins() {
     if (due.index != index) continue;
     due.done(state_.log.GetPosition(index).term, state_machine_.PinSnapshot());
   }
+}
+
+// The guard ends the check with this replica, whose successor counts its snapshots from 0 again.
+std::optional<FileCheck> ReplicaSnapshots::CreateFileCheck() {
+  if (store_.IsLoading() || is_file_damaged_) return std::nullopt;
+  auto report_failure = guard_.Wrap([this, count = snapshot_count_](const Status& error) {
+    const bool may_be_own_file = error.code() == ErrorCode::kExists && store_.HasCancelledJob();
+    if (snapshot_count_ == count && !may_be_own_file) MarkFileDamaged(error);
+  });
+  if (!file_header_) {
+    return FileCheck{
+        0, std::bind_front(VerifyNoSnapshotExists, std::ref(host_.file_system), state_.group),
+        std::move(report_failure)};
+  }
+  SnapshotVerifier verifier(host_.file_system, state_.group, state_.log.GetBase().index,
+                            file_header_->position);
+  return FileCheck{store_.GetFileBytes(),
+                   std::bind_front(&SnapshotVerifier::VerifyNextBlocks, std::move(verifier)),
+                   std::move(report_failure)};
 }
 
 void ReplicaSnapshots::MarkFileDamaged(const Status& cause) {

@@ -9,6 +9,7 @@
 #include "raft/hosting/log_replayer.h"
 #include "raft/snapshot/snapshot_sender.h"
 #include "raft/snapshot/snapshot_store.h"
+#include "storage/file_check.h"
 
 namespace ridgeway::raft {
 
@@ -62,12 +63,10 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   using PinCallback = absl::AnyInvocable<void(uint64_t term, std::unique_ptr<SnapshotSource>)>;
   void PinStateAt(LogIndex index, NodeId requester, PinCallback done);
 
-  bool HasIntactFile() const { return file_header_.has_value(); }
-  LogPosition GetFilePosition() const { return file_header_.value().position; }
-  bool MayHaveNewerFile() const { return store_.HasCancelledJob(); }
-  uint64_t GetFileBytes() const { return store_.GetFileBytes(); }
+  // Returns a check that the file is the one that this replica has stored, or that none exists if
+  // it has stored none. Returns nothing while the file is being loaded or is known to be damaged.
+  std::optional<FileCheck> CreateFileCheck();
   uint64_t GetPartialBytes() const { return store_.GetPartialBytes(); }
-  void MarkFileDamaged(const Status& cause);
 
   // True if a snapshot could start now, and would replace a damaged file or, if the group
   // `pins_damage` in the log, free some of its entries. ApproveRepair makes it overdue.
@@ -116,6 +115,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
     return state_.conditions.applied_index + 1 < state_.log.GetCache().GetFirstIndex();
   }
   bool CanWrite() const;
+  void MarkFileDamaged(const Status& cause);
   void SetIntactFile(const SnapshotHeader& header);
   void RunDuePins();
   bool ReplaySlice();

@@ -41,4 +41,12 @@ Status SnapshotVerifier::OpenReader() {
   return {};
 }
 
+Result<bool> VerifyNoSnapshotExists(FileSystem& file_system, GroupId group) {
+  const std::string name = GetSnapshotFileName(group);
+  const Status status = file_system.Open(name, FileSystem::OpenMode::kExisting).status();
+  if (status.code() == ErrorCode::kNotFound) return false;
+  RIDGEWAY_RETURN_IF_ERROR(status);
+  return Status(ErrorCode::kExists, name + ": the replica has not stored this file");
+}
+
 }  // namespace ridgeway::raft

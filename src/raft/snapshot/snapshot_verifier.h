@@ -34,4 +34,8 @@ class SnapshotVerifier {
   FileIdentity identity_;  // Of the file of `reader_`.
 };
 
+// The FileCheck::run_step of a replica that has stored no snapshot. Fails with exists if `group`
+// has a snapshot file, which the next start would load.
+Result<bool> VerifyNoSnapshotExists(FileSystem& file_system, GroupId group);
+
 }  // namespace ridgeway::raft

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
+#include "raft/hosting/file_repairer.h"
 #include "shard/state/shard_state.h"
 #include "simulation/cluster/cluster_fixture.h"
 #include "storage/node_file_names.h"
@@ -19,8 +20,11 @@ constexpr Duration kScrubInterval = 2s;
 class ScrubTest : public ClusterFixture {
  protected:
   // Each shard gets a snapshot, and later entries in the log.
-  void StartFilledCluster(Duration scrub_interval = 1h, size_t node_count = 3) {
-    StartCluster({.node_count = node_count, .configure_node = [=](size_t, NodeOptions& options) {
+  void StartFilledCluster(Duration scrub_interval = 1h, size_t node_count = 3,
+                          size_t domain_count = 0) {
+    StartCluster({.node_count = node_count,
+                  .domain_count = domain_count,
+                  .configure_node = [=](size_t, NodeOptions& options) {
                     options.scrub_interval = scrub_interval;
                     options.raft.min_snapshot_log_bytes = 4 << 10;
                     options.log.segment_bytes = 256 << 10;
@@ -133,6 +137,35 @@ class ScrubTest : public ClusterFixture {
     ExpectFilledDirectory("/b");
     for (size_t index = 0; index < node_count; ++index) {
       EXPECT_FALSE(ScrubNode(index).damage().has_recent_repair());
+    }
+  }
+
+  // Starts a cluster whose first shard has /file and no snapshot. Returns that shard's snapshot of
+  // another cluster, which lies beyond the log.
+  std::string StartClusterAndCreateForeignSnapshot() {
+    StartFilledCluster();
+    std::string contents =
+        *OpenFile(0, "snapshot-1")->Read(0, *OpenFile(0, "snapshot-1")->GetSize());
+    for (size_t index = 0; index < 3; ++index) cluster_->GetMachine(index).Kill();
+    StartCluster({});
+    EXPECT_EQ(Create("/file"), ErrorCode::kOk);
+    return contents;
+  }
+
+  void AddSnapshotToEachNode(const std::string& contents) {
+    for (size_t index = 0; index < 3; ++index) {
+      ASSERT_THAT(ListFiles(index, "snapshot-1"), IsEmpty());
+      const auto file = GetDisk(index).Open("snapshot-1", FileSystem::OpenMode::kCreateOrTruncate);
+      ASSERT_TRUE((*file)->Write(0, contents).ok() && (*file)->Sync().ok());
+      ASSERT_TRUE(GetDisk(index).SyncDirectory().ok());
+    }
+  }
+
+  void StopAllNodes() {
+    for (size_t index = 0; index < 3; ++index) cluster_->StopNode(index);
+    for (size_t index = 0; index < 3; ++index) {
+      ASSERT_TRUE(
+          simulator_.RunUntil([&] { return !cluster_->GetMachine(index).IsRunning(); }, 15s));
     }
   }
 
@@ -384,6 +417,64 @@ TEST_P(ScrubTest, RepairsValidFilesThatAreNotItsOwn) {
     EXPECT_EQ(GetMetrics(1).repaired_file_count, repair_count + 1);
   }
   ExpectPowerLossOfAllNodesLosesNothing();
+}
+
+TEST_P(ScrubTest, CheckRepairsASnapshotThatWasAddedToAReplicaWithoutOne) {
+  AddSnapshotToEachNode(StartClusterAndCreateForeignSnapshot());
+  for (size_t index = 0; index < 3; ++index) ExpectRepair(index);
+  for (size_t index = 0; index < 3; ++index) RestartNode(index);
+  EXPECT_EQ(Lookup("/file"), ErrorCode::kOk);
+}
+
+TEST_P(ScrubTest, GracefulStopRepairsASnapshotThatWasAddedToAReplicaWithoutOne) {
+  AddSnapshotToEachNode(StartClusterAndCreateForeignSnapshot());
+  StopAllNodes();
+  EXPECT_THAT(cluster_->GetStopErrors(), IsEmpty());
+  for (size_t index = 0; index < 3; ++index) cluster_->StartNode(index);
+  EXPECT_EQ(Lookup("/file"), ErrorCode::kOk);
+}
+
+// A periodic pass creates all its checks at its start. Machines 0 and 3 share a failure domain, so
+// each drain moves the replicas to the other one.
+TEST_P(ScrubTest, CheckOfARemovedReplicaDoesNotReportTheSnapshotOfItsSuccessor) {
+  StartFilledCluster(1h, /*node_count=*/3, /*domain_count=*/3);
+  cluster_->AddNode();
+  ASSERT_TRUE(cluster_->WaitUntilSettled());
+  const auto move_replicas_away_and_back = [this] {
+    for (const size_t index : {0, 3}) {
+      pb::ControlRequest request;
+      request.mutable_drain_node()->set_node(GetId(index));
+      ASSERT_TRUE(cluster_->Control(request).ok());
+      const LocalReplicas& replicas = cluster_->FindMember(index)->replicas();
+      ASSERT_TRUE(simulator_.RunUntil([&] { return replicas.members().empty(); }, 60s));
+      request.mutable_drain_node()->set_cancel(true);
+      ASSERT_TRUE(cluster_->Control(request).ok());
+    }
+  };
+  move_replicas_away_and_back();
+  std::vector<FileCheck> checks =
+      cluster_->FindMember(0)->replicas().host().GetFileRepairer().CreateFileChecks();
+  ASSERT_EQ(Create("/later"), ErrorCode::kOk);
+  move_replicas_away_and_back();
+  size_t failure_count = 0;
+  for (FileCheck& check : checks) {
+    Result<bool> has_more = true;
+    while (has_more.ok() && *has_more) has_more = check.run_step();
+    if (has_more.code() != ErrorCode::kExists) continue;
+    ++failure_count;
+    check.report_failure(has_more.status());
+  }
+  EXPECT_GT(failure_count, 0);
+  EXPECT_THAT(GetMetrics(0).disk_damage.damaged_files(), IsEmpty());
+}
+
+// An expected failure, for the known issues in README.md.
+TEST_P(ScrubTest, KnownIssueStartRefusesASnapshotOfAnotherCluster) {
+  const std::string contents = StartClusterAndCreateForeignSnapshot();
+  StopAllNodes();
+  AddSnapshotToEachNode(contents);
+  for (size_t index = 0; index < 3; ++index) cluster_->StartNode(index);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Lookup("/file"), ErrorCode::kOk), "Lookup");
 }
 
 // An expected failure, for the known issues in README.md.
