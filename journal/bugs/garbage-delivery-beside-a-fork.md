@@ -9,6 +9,6 @@ The check is made when the batch is complete, since a read can wait. It stores n
 
 In clusters of more than 64 nodes, `status` gets the reports from the controller, whose copies omitted the conflicts of maps and the damaged files. They have both now.
 
-**Still open.** A fork that has had no contact, or whose nodes run an earlier release, delivers as before.
+**Still open.** A fork that has had no contact, or whose nodes run an earlier release, delivers as before. Nodes that joined or restarted [did too](fork-forgets-its-conflict.md).
 
 **Test.** `ForkGarbageTest`, which also follows the documented procedure.

@@ -72,7 +72,7 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
                 identity_.cluster().hash_seed()),
       controller_context_(CreateControllerContext()),
       replicas_(runtime, id(), CreateReplicaDependencies()),
-      call_server_(runtime.loop, messenger_, router_, replicas_),
+      call_server_(runtime.loop, messenger_, router_, replicas_, fork_detector_),
       monitor_(runtime, options, replicas_, clock_,
                [this] {
                  copy_.SetLocalSpaceLevel(monitor_.load().space_level());
@@ -146,6 +146,7 @@ Status ClusterMember::Start(const ClusterMap& stored_map) {
   if (Status status = replicas_.Open(messenger_, EncodeLogOwner(identity_)); !status.ok()) {
     return status;
   }
+  fork_detector_.RestoreConflicts();
   scrubber_ = std::make_unique<Scrubber>(runtime_, options_.scrub_interval, messenger_,
                                          replicas_.host(), writer_);
   if (identity_.has_initial_settings() && stored_map.version() == 0) {

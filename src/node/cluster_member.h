@@ -98,6 +98,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   MapWriter writer_;
   ForkDetector fork_detector_{
       runtime_.loop,
+      runtime_.file_system,
       messenger_,
       copy_.map(),
       {.is_controller_leader =

@@ -9,8 +9,25 @@ constexpr Duration kRoundInterval = 1s;
 constexpr Duration kConflictLifetime = 1h;
 // Of the conflicts, of the queries in a round, and of the forwarded messages.
 constexpr size_t kMaxAddressCount = 64;
+constexpr uint32_t kStoredConflictsFeatureVersion = 7;
 
 }  // namespace
+
+void ForkDetector::RestoreConflicts() {
+  for (const pb::LineageMessage& message : file_.Load()) {
+    const Result<Address> address = Address::Parse(message.address());
+    if (!address.ok() || !AreLineagesInConflict(GetLocalLineage(), message.lineage()) ||
+        !RecordConflict(*address)) {
+      continue;
+    }
+    Conflict& conflict = conflicts_.at(*address);
+    conflict.is_restored = true;
+    conflict.message = message;
+    SkipPresentMembers(conflict);
+    SendLineage(*address, /*is_reply=*/false);
+  }
+  StoreConflicts();
+}
 
 void ForkDetector::QueryPeer(const Address& address) {
   if (query_replies_.size() >= kMaxAddressCount || !query_replies_.try_emplace(address).second)
@@ -28,13 +45,20 @@ void ForkDetector::HandleMessage(std::string_view body) {
   if (const auto reply = query_replies_.find(*address); reply != query_replies_.end())
     reply->second = message.lineage();
   if (!AreLineagesInConflict(GetLocalLineage(), message.lineage())) {
-    conflicts_.erase(*address);
+    if (conflicts_.erase(*address) > 0) StoreConflicts();
     return;
   }
-  if (!RecordConflict(*address)) return;
+  const bool is_new = RecordConflict(*address);
+  const auto found = conflicts_.find(*address);
+  if (found == conflicts_.end()) return;
+  Conflict& conflict = found->second;
+  conflict.message = message;
+  conflict.has_new_message = true;
+  if (!is_new) return;
+  StoreConflicts();
   const Result<Address> leader_address = Address::Parse(message.controller_address());
   if (leader_address.ok()) QueryPeer(*leader_address);
-  if (callbacks_.is_controller_leader()) ForwardToMembers(message);
+  if (callbacks_.is_controller_leader()) ForwardToMembers(conflict);
 }
 
 std::optional<uint64_t> ForkDetector::FindAgreeingVersion(const Address& address) const {
@@ -70,6 +94,12 @@ std::vector<std::string> ForkDetector::ListConflictingAddresses() const {
   return addresses;
 }
 
+bool ForkDetector::IsConflictingPeer(const Address& address) const {
+  const auto found = conflicts_.find(address);
+  return found != conflicts_.end() && !found->second.is_restored &&
+         address != messenger_.local_address();
+}
+
 bool ForkDetector::IsConflictingNode(NodeId node) const {
   if (conflicts_.empty()) return false;
   const std::optional<Address> address = messenger_.FindAddress(node);
@@ -100,8 +130,10 @@ void ForkDetector::SendLineage(const Address& address, bool is_reply) {
 }
 
 bool ForkDetector::RecordConflict(const Address& address) {
-  const bool is_new = !conflicts_.contains(address);
-  if (is_new && conflicts_.size() >= kMaxAddressCount) return false;
+  const auto found = conflicts_.find(address);
+  if (found == conflicts_.end() && conflicts_.size() >= kMaxAddressCount) return false;
+  const bool is_new = found == conflicts_.end() || found->second.is_restored;
+  if (is_new) conflicts_[address] = {};
   conflicts_[address].expiry = loop_.Now() + kConflictLifetime;
   if (!is_new) return false;
   ScheduleRound();
@@ -112,15 +144,39 @@ bool ForkDetector::RecordConflict(const Address& address) {
   return true;
 }
 
-// Each member must isolate the peer, and the peer may not know the members.
-void ForkDetector::ForwardToMembers(const pb::LineageMessage& message) {
+void ForkDetector::StoreConflicts() {
+  if (map_.GetFeatureVersion() < kStoredConflictsFeatureVersion) return;
+  std::vector<const pb::LineageMessage*> messages;
+  for (const auto& [address, conflict] : conflicts_) {
+    if (conflict.message) messages.push_back(&*conflict.message);
+  }
+  file_.Store(messages);
+}
+
+// Each member must isolate the peer, and the peer may not know the members. A node that joins later
+// has a higher id than all that were informed.
+bool ForkDetector::ForwardToMembers(Conflict& conflict) {
+  if (!conflict.message) return false;
   size_t count = 0;
   for (const auto& [id, node] : map_.nodes()) {
+    if (id <= conflict.last_informed_member || !node.up() || id == messenger_.local_node() ||
+        node.address() == conflict.message->address()) {
+      continue;
+    }
     const Result<Address> address = Address::Parse(node.address());
-    if (!node.up() || !address.ok() || id == messenger_.local_node()) continue;
-    messenger_.SendLineage(*address, message);
-    if (++count == kMaxAddressCount) return;
+    if (!address.ok()) continue;
+    messenger_.SendLineage(*address, *conflict.message);
+    conflict.last_informed_member = id;
+    if (++count == kMaxAddressCount) break;
   }
+  return count > 0;
+}
+
+// A forwarded message renews the conflict, so each new leader that repeated an old one would keep
+// the conflict from expiring.
+void ForkDetector::SkipPresentMembers(Conflict& conflict) const {
+  if (!map_.nodes().empty()) conflict.last_informed_member = std::prev(map_.nodes().end())->first;
+  conflict.has_new_message = false;
 }
 
 void ForkDetector::ScheduleRound() {
@@ -130,10 +186,17 @@ void ForkDetector::ScheduleRound() {
 void ForkDetector::StartRound() {
   query_replies_.clear();
   std::erase_if(conflicts_, [this](const auto& item) { return item.second.expiry <= loop_.Now(); });
+  StoreConflicts();
   if (!conflicts_.empty()) callbacks_.reset_controller_leader();
   for (auto& [address, conflict] : conflicts_) {
     SendLineage(address, /*is_reply=*/false);
-    if (!callbacks_.is_controller_leader() || std::exchange(conflict.has_event, true)) continue;
+    if (!callbacks_.is_controller_leader()) {
+      SkipPresentMembers(conflict);
+      continue;
+    }
+    if (!ForwardToMembers(conflict) && std::exchange(conflict.has_new_message, false))
+      conflict.last_informed_member = kNoNode;
+    if (conflict.is_restored || std::exchange(conflict.has_event, true)) continue;
     pb::Event event;
     event.set_kind("fork_detected");
     event.set_description("the node at " + address.ToString());

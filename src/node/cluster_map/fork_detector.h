@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "controller/map_lineage.h"
+#include "node/cluster_map/conflict_file.h"
 #include "node/rpc/peer_messenger.h"
 
 namespace ridgeway {
@@ -21,9 +22,16 @@ class ForkDetector {
     std::function<void()> reset_controller_leader;
   };
 
-  ForkDetector(EventLoop& loop, PeerMessenger& messenger, const ClusterMap& map,
-               Callbacks callbacks)
-      : loop_(loop), messenger_(messenger), map_(map), callbacks_(std::move(callbacks)) {}
+  ForkDetector(EventLoop& loop, FileSystem& file_system, PeerMessenger& messenger,
+               const ClusterMap& map, Callbacks callbacks)
+      : loop_(loop),
+        messenger_(messenger),
+        map_(map),
+        callbacks_(std::move(callbacks)),
+        file_(loop, file_system) {}
+
+  // Blocks. For the start-up, once the stored map is installed.
+  void RestoreConflicts();
 
   // Sends the lineage, which the peer answers with its own. The rate is limited.
   void QueryPeer(const Address& address);
@@ -37,12 +45,15 @@ class ForkDetector {
   // different histories. The node then counts as part of the first.
   bool CheckCommittedMap(const ClusterMap& committed_map);
 
-  // A conflict lasts until a node at its address agrees, or for an hour after its last message.
+  // A conflict lasts until a node at its address agrees, or for an hour after its last message
+  // or this node's start.
   std::vector<std::string> ListConflictingAddresses() const;
 
-  bool IsConflictingPeer(const Address& address) const {
-    return conflicts_.contains(address) && address != messenger_.local_address();
-  }
+  bool HasConflict() const { return !conflicts_.empty(); }
+
+  // Each is false for a restored conflict until the peer confirms it. A recovery may have ended it
+  // while this node was down, and the node must then accept its revocation.
+  bool IsConflictingPeer(const Address& address) const;
   bool IsConflictingNode(NodeId node) const;
 
   // Returns false, and does nothing, unless the map of `node` is known to conflict.
@@ -52,12 +63,18 @@ class ForkDetector {
   struct Conflict {
     TimePoint expiry;
     bool has_event = false;
+    bool is_restored = false;
+    std::optional<pb::LineageMessage> message;  // The peer's last one.
+    bool has_new_message = false;               // Since the forwarding last started over.
+    NodeId last_informed_member = kNoNode;
   };
 
   pb::MapLineage GetLocalLineage() const;
   void SendLineage(const Address& address, bool is_reply);
   bool RecordConflict(const Address& address);  // Returns true for a new one.
-  void ForwardToMembers(const pb::LineageMessage& message);
+  void StoreConflicts();
+  bool ForwardToMembers(Conflict& conflict);  // Returns false if no member was left.
+  void SkipPresentMembers(Conflict& conflict) const;
   void ScheduleRound();
   void StartRound();
 
@@ -65,6 +82,7 @@ class ForkDetector {
   PeerMessenger& messenger_;
   const ClusterMap& map_;
   const Callbacks callbacks_;
+  ConflictFile file_;
   std::optional<pb::MapLineage> committed_lineage_;  // While CheckCommittedMap fails.
   std::map<Address, Conflict> conflicts_;
   std::map<Address, std::optional<pb::MapLineage>> query_replies_;  // Of this round's queries.

@@ -2,6 +2,7 @@
 
 #include "base/coding.h"
 #include "base/coverage.h"
+#include "protocol/shard.pb.h"
 
 namespace ridgeway {
 namespace {
@@ -31,6 +32,12 @@ NodeId GetCaller(NodeId sender, const CallRequestHeader& request) {
   return request.path == CallPath::kProxyToCallee ? request.remote_node : sender;
 }
 
+bool IsGarbageDelivery(GroupId group, std::string_view payload) {
+  pb::ShardRequest request;
+  return group != kControllerGroup && request.ParseFromArray(payload.data(), payload.size()) &&
+         request.garbage().has_read_limit();
+}
+
 }  // namespace
 
 void CallServer::HandleRequest(NodeId sender, std::string_view message) {
@@ -46,6 +53,9 @@ void CallServer::HandleRequest(NodeId sender, std::string_view message) {
   raft::CallHandler* handler = replicas_.FindLeaderHandler(header.group);
   if (handler == nullptr) return SendReply(sender, header, CallOutcome::kNotLeader);
   if (header.call_id == kProbeCallId) return AnswerProbe(sender, header, reader.remaining());
+  // The caller may not know of the conflict yet. An empty pb::GarbageReply has nothing to deliver.
+  if (fork_detector_.HasConflict() && IsGarbageDelivery(header.group, reader.remaining()))
+    return SendReply(sender, header, CallOutcome::kReplied);
   if (!active_calls_.emplace(GetCaller(sender, header), header.call_id).second) return;
   auto finish = [this, sender, header,
                  arrival = loop_.Now()](const Result<std::string_view>& result) mutable {

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "node/cluster_map/fork_detector.h"
 #include "node/cluster_map/relay_router.h"
 #include "node/local_replicas.h"
 #include "node/rpc/call_messages.h"
@@ -17,8 +18,12 @@ namespace ridgeway {
 class CallServer {
  public:
   CallServer(EventLoop& loop, PeerMessenger& messenger, RelayRouter& router,
-             LocalReplicas& replicas)
-      : loop_(loop), messenger_(messenger), router_(router), replicas_(replicas) {}
+             LocalReplicas& replicas, const ForkDetector& fork_detector)
+      : loop_(loop),
+        messenger_(messenger),
+        router_(router),
+        replicas_(replicas),
+        fork_detector_(fork_detector) {}
 
   void HandleRequest(NodeId sender, std::string_view message);
 
@@ -33,6 +38,7 @@ class CallServer {
   PeerMessenger& messenger_;
   RelayRouter& router_;
   LocalReplicas& replicas_;
+  const ForkDetector& fork_detector_;
   absl::flat_hash_set<std::pair<NodeId, uint64_t>> active_calls_;
   CallbackGuard guard_;
 };

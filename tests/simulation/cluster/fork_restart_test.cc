@@ -1,5 +1,8 @@
 // The intact voters are stopped or restarted while a fork runs.
 
+#include <fmt/format.h>
+#include <gtest/gtest-spi.h>
+
 #include "shard/state/command_entry.h"
 #include "simulation/cluster/cluster_fixture.h"
 
@@ -16,7 +19,9 @@ class ForkRestartTest : public ClusterFixture {
   static constexpr std::array<size_t, 2> kIntactIndexes = {1, 2};
 
   void SetUp() override {
-    StartCluster({.node_count = 1});
+    StartCluster({.node_count = 1, .configure_node = [this](size_t, NodeOptions& options) {
+                    ConfigureNode(options);
+                  }});
     PrepareFirstNode();
     simulator_.RunFor(1s);
     image_ = cluster_->GetMachine(0).GetDisk().CopyImage();
@@ -25,6 +30,7 @@ class ForkRestartTest : public ClusterFixture {
     cluster_->AddNode();
   }
 
+  virtual void ConfigureNode(NodeOptions&) {}
   virtual void PrepareFirstNode() {}
 
   void WaitForGrowth() {
@@ -57,6 +63,24 @@ class ForkRestartTest : public ClusterFixture {
     for (const size_t index : kIntactIndexes) cluster_->GetMachine(index).Kill();
     StartFork();
     StartIntactNodes(1ms);
+  }
+
+  void DisconnectFromIntactNodes(size_t index) {
+    const std::vector<Address> addresses = cluster_->GetAddresses();
+    simulator_.GetNetwork().Partition(std::array{addresses[index]},
+                                      std::array{addresses[1], addresses[2]});
+  }
+
+  // Returns the index of a new node of the fork, once it has the fork's map.
+  size_t AddNodeToFork() {
+    const size_t index = cluster_->AddNode();
+    DisconnectFromIntactNodes(index);
+    const auto has_map = [&] {
+      const ClusterMember* member = cluster_->FindMember(index);
+      return member != nullptr && member->map_copy().map().version() > 0;
+    };
+    EXPECT_TRUE(simulator_.RunUntil(has_map, 30s));
+    return index;
   }
 
   const raft::Group* FindGroup(size_t index, GroupId id) {
@@ -128,6 +152,31 @@ TEST_P(ForkRestartTest, RecoveryOfAShardOnTheForkDeletesNoIntactLog) {
   ExpectIntactHistoryAfterForkStops();
 }
 
+// An expected failure, for the known issues in README.md.
+TEST_P(ForkRestartTest, KnownIssueRecoveryOfTheControllerOnTheForkRevokesNoIntactNode) {
+  WaitForGrowth();
+  for (const size_t index : kIntactIndexes) cluster_->GetMachine(index).Kill();
+  StartFork();
+  const size_t lost_index = AddNodeToFork();
+  simulator_.RunFor(10s);
+  simulator_.GetNetwork().Heal();
+  StartIntactNodes(1ms);
+  pb::ControlRequest request;
+  request.mutable_reform_group()->set_group(kControllerGroup);
+  request.mutable_reform_group()->set_node(GetId(0));
+  request.mutable_reform_group()->set_incarnation(1);
+  request.mutable_reform_group()->add_lost_nodes(GetId(lost_index));
+  cluster_->GetMachine(lost_index).Kill();
+  simulator_.RunFor(4s);
+  const Result<pb::ControlReply> reply = cluster_->ControlAt(0, request);
+  ASSERT_TRUE(reply.ok()) << reply.status().ToString();
+  simulator_.RunFor(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(cluster_->GetFatalErrors(), testing::IsEmpty()), "is empty");
+  for (const Status& error : cluster_->GetFatalErrors())
+    EXPECT_THAT(error.message(), HasSubstr("has revoked node"));
+  cluster_.reset();  // TearDown would report the fatal errors again.
+}
+
 class ForkGarbageTest : public ForkRestartTest {
  protected:
   void PrepareFirstNode() override {
@@ -150,6 +199,27 @@ class ForkGarbageTest : public ForkRestartTest {
     const Result<pb::ControlReply> reply = cluster_->ControlAt(index, request);
     EXPECT_TRUE(reply.ok()) << reply.status().ToString();
     return reply.ok() ? reply->garbage_batch().locations().objects_size() : -1;
+  }
+
+  // The fork has a due location of a file that the intact side still has.
+  void DeleteLiveFileOnReportedFork() {
+    WaitForGrowth();
+    for (const size_t index : kIntactIndexes) cluster_->GetMachine(index).Kill();
+    StartFork();
+    ReplaceClient();
+    ASSERT_EQ(Await([&](auto done) { client_->Delete("/live", {}, done); }), ErrorCode::kOk);
+    simulator_.RunFor(30s);
+    ASSERT_EQ(CountDeliveredLocations(0), 1) << "the fork knows of no conflict yet";
+    StartIntactNodes(1ms);
+    ASSERT_EQ(CountDeliveredLocations(0), 0);
+  }
+
+  void RestartForkWithoutIntactNodes() {
+    for (const size_t index : kIntactIndexes) cluster_->GetMachine(index).Kill();
+    simulator_.RunFor(2s);  // Their last messages arrive.
+    cluster_->GetMachine(0).LosePower();
+    cluster_->StartNode(0);
+    simulator_.RunFor(30s);
   }
 };
 
@@ -179,6 +249,56 @@ TEST_P(ForkGarbageTest, NoSideDeliversUntilTheForkHasRejoined) {
   for (size_t index = 0; index < 3; ++index) EXPECT_EQ(CountDeliveredLocations(index), 1) << index;
 }
 
+TEST_P(ForkGarbageTest, NodeThatHasJustJoinedTheForkDeliversNothing) {
+  DeleteLiveFileOnReportedFork();
+  const size_t index = AddNodeToFork();
+  pb::ControlRequest request;
+  request.set_read_garbage(100);
+  // A read fails until the clock of the new host has answered.
+  for (int count = 0; count < 300; ++count) {
+    if (const Result<pb::ControlReply> reply = cluster_->ControlAt(index, request); reply.ok()) {
+      ASSERT_EQ(reply->garbage_batch().locations().objects_size(), 0);
+    }
+    simulator_.RunFor(10ms);
+  }
+  EXPECT_EQ(CountDeliveredLocations(index), 0);
+}
+
+TEST_P(ForkGarbageTest, RestartedForkDeliversNothingAndInformsANewNodeWithoutFurtherContact) {
+  DeleteLiveFileOnReportedFork();
+  RestartForkWithoutIntactNodes();
+  EXPECT_EQ(CountDeliveredLocations(0), 0);
+  const size_t index = AddNodeToFork();
+  simulator_.RunFor(10s);
+  EXPECT_EQ(CountDeliveredLocations(index), 0);
+  const std::string node_list = fmt::format("between histories: {}, {}", GetId(0), GetId(index));
+  EXPECT_THAT(GetStatus().warnings(), Contains(HasSubstr(node_list)));
+}
+
+TEST_P(ForkGarbageTest, ConflictThatHasExpiredDoesNotReturnAfterARestart) {
+  DeleteLiveFileOnReportedFork();
+  RestartForkWithoutIntactNodes();
+  simulator_.RunFor(1h);
+  EXPECT_EQ(CountDeliveredLocations(0), 1);
+  cluster_->GetMachine(0).LosePower();
+  cluster_->StartNode(0);
+  simulator_.RunFor(30s);
+  EXPECT_EQ(CountDeliveredLocations(0), 1);
+}
+
+class ForkGarbageBeforeUpgradeTest : public ForkGarbageTest {
+ protected:
+  void ConfigureNode(NodeOptions& options) override { options.feature_versions.newest = 6; }
+};
+
+// An expected failure, for the known issues in README.md.
+TEST_P(ForkGarbageBeforeUpgradeTest, KnownIssueRestartedForkDeliversNothing) {
+  DeleteLiveFileOnReportedFork();
+  RestartForkWithoutIntactNodes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountDeliveredLocations(0), 0), "CountDeliveredLocations");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ForkGarbageBeforeUpgradeTest, GetTestSeeds());
 INSTANTIATE_TEST_SUITE_P(Seeds, ForkGarbageTest, GetTestSeeds());
 INSTANTIATE_TEST_SUITE_P(Seeds, ForkRestartTest, GetTestSeeds());
 
