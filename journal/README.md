@@ -176,13 +176,18 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A follower never caught up after a canceled snapshot transfer](bugs/canceled-snapshot-transfer.md)
 - [Sweep candidates and purged trees counted for no quota](bugs/candidates-evade-quota.md)
 - [A feed reader that had every change got `cursor_expired`](bugs/caught-up-cursor-expires.md)
+- [An update that added no entry failed at an entry quota](bugs/chain-of-moves-needs-a-temporary-directory.md)
 - [A changed garbage delay did not apply to the backlog](bugs/changed-garbage-delay.md)
 - [Two fixes had changed the replicated state of a released feature version](bugs/changed-state-of-feature-version-6.md)
 - [`admin check` crashed on a late reply](bugs/check-crashes-on-late-reply.md)
+- [A healthy node reported its own snapshot as replaced](bugs/check-outlives-its-replica.md)
+- [A check passed a snapshot that was added to a replica without one](bugs/check-passes-an-added-snapshot.md)
 - [`admin check` passed a diverged replica](bugs/check-passes-diverged-replica.md)
 - [`admin check` passed a replica that `status` reported as diverged](bugs/check-passes-diverged-witness.md)
 - [A check passed another node's files, and the start then discarded the log](bugs/check-passes-files-of-another-node.md)
 - [`admin check` exited with 0 although its `ok` was false](bugs/check-succeeds-with-shared-locations.md)
+- [A checker expected a recovery to name an owner that a restore added after its search](bugs/checker-expects-a-warning-for-a-later-owner.md)
+- [A checker reported a purge for a snapshot that did not fit](bugs/checker-ignores-a-snapshot-above-the-memory-limit.md)
 - [The checkpoint example hung or leaked when one process was killed](bugs/checkpoint-example-crashes.md)
 - [The client library aborted its application](bugs/client-aborts-application.md)
 - [A `ClientContext` kept old credentials, and could not start again](bugs/client-context-state.md)
@@ -196,6 +201,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The collapse of `peak` on many machines](bugs/collapse.md)
 - [The example collector leaked the objects of an fsspec store](bugs/collector-example-layout.md)
 - [The example collector retried without a delay](bugs/collector-example-spins.md)
+- [A combination seed with a long outage took many minutes of CPU time](bugs/combination-seed-with-a-long-outage-runs-for-minutes.md)
 - [Commands destroyed or confused the operator's files](bugs/commands-destroy-files.md)
 - [Commands and procedures exited with 0 without doing their work](bugs/commands-report-false-success.md)
 - [Many concurrent batches of one client timed out](bugs/concurrent-batches-time-out.md)
@@ -238,10 +244,12 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A blocking feed reader never got the changes of some shards](bugs/feed-reader-starves-shards.md)
 - [The fence of a paused restore](bugs/fence-of-a-paused-restore.md)
 - [A client's first create on a full disk waited for its timeout](bugs/first-create-on-full-disk.md)
+- [A leader of more than three voters stepped down after 0.5 s without a quorum](bugs/five-voters-step-down-early.md)
 - [Followers refused reads after a membership change](bugs/followers-refuse-reads-after-a-membership-change.md)
 - [A node deleted the temporary files of other programs](bugs/foreign-files.md)
 - [A fork damaged the intact nodes](bugs/fork-damages-intact-nodes.md)
 - [A child with its parent's process id kept the parent's identity](bugs/fork-detection.md)
+- [A reported fork delivered garbage through a new node, or after a restart](bugs/fork-forgets-its-conflict.md)
 - [A fork's node received replicas of intact shards](bugs/fork-receives-replicas.md)
 - [A fork made intact voters delete their logs](bugs/fork-removes-intact-replicas.md)
 - [A forked child reported every path as missing](bugs/forked-child-loses-credentials.md)
@@ -306,12 +314,14 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Faults of huge pages stalled the event loops](bugs/huge-page-faults.md)
 - [Identical concurrent `set_quota` calls took quadratic time](bugs/identical-quota-changes.md)
 - [Import judges a column by its name](bugs/import-columns.md)
+- [An import without the admin role leaked a moved location](bugs/import-leaks-moved-location.md)
 - [An import could create a file whose data the garbage queue then freed](bugs/import-of-queued-locations.md)
 - [`import --keep-going` omitted the rest of its input](bugs/import-omits-lines.md)
 - [An import into a slow shard timed out while it made progress](bugs/import-starves-its-own-lines.md)
 - [Three inputs made `import --update` damage files silently](bugs/import-update-input.md)
 - [Import input that loses data](bugs/import-validation.md)
 - [Imports, restores and recoveries beside shared files](bugs/imports-beside-shared-files.md)
+- [Imports in close succession stopped the delivery of garbage](bugs/imports-starve-the-collector.md)
 - [Imports without the admin role, and the cost of the guard](bugs/imports-without-the-admin-role.md)
 - [Independent check before release 0.3.0](bugs/independent-check-before-0.3.0.md)
 - [Independent check of the promises](bugs/independent-check.md)
@@ -343,15 +353,19 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A replica whose state differed kept serving](bugs/mismatched-replica-keeps-serving.md)
 - [A client joined the fragments of two replies](bugs/mixed-replies.md)
 - [A mount failed for ever after a restore](bugs/mount-after-restore.md)
+- [With `--file-ttl`, a write to one name overwrote another file](bugs/mount-cached-name-of-moved-file.md)
 - [The mount's appends were torn, starved or misplaced](bugs/mount-damaged-appends.md)
+- [A refused publication discarded bytes that other descriptors relied on](bugs/mount-discarded-shared-draft.md)
 - [A failed or killed write through the mount replaced good contents](bugs/mount-failed-overwrites.md)
 - [Calls of a mount outlasted its death and fatal signals](bugs/mount-hangs.md)
 - [Incremental backups missed a file that was closed late](bugs/mount-publication-time.md)
+- [One failed store reverted a live mapping](bugs/mount-reverted-mapping.md)
 - [Bugs that a review of the mount found](bugs/mount-review.md)
 - [One file of a mount had several sets of locks and pages](bugs/mount-several-inodes.md)
 - [A short object shifted the later bytes of a mounted file](bugs/mount-short-object.md)
 - [Calls by path on the mount failed beside other hosts](bugs/mount-spurious-errors.md)
 - [The mount's stale directories bypassed modes and their TTL](bugs/mount-stale-directories.md)
+- [`close` moved a time that `fstat` had taken from a lookup](bugs/mount-time-from-lookup.md)
 - [`stat` on a mount returned a former mode beside other calls of `stat`](bugs/mount-torn-attributes.md)
 - [The mount did not store some completed writes](bugs/mount-unstored-writes.md)
 - [The loss of one host stopped a shard whose replica moved within it](bugs/move-within-domain.md)
@@ -413,6 +427,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Lookups waited for a new leader's first commit](bugs/reads-wait-for-first-commit.md)
 - [A rebuild chose a full disk, and never chose again](bugs/rebuild-destination.md)
 - [A controller that was recovered from a replaced voter never reported](bugs/recovered-controller-never-reports.md)
+- [A fork whose controller was recovered revokes intact nodes](bugs/recovered-fork-revokes-intact-nodes.md)
 - [A recovery that 95d95ac began reissued versions](bugs/recovery-across-upgrade.md)
 - [A recovery applied a write that had failed](bugs/recovery-applies-failed-writes.md)
 - [A restored replica ended its recovery without asking a voter](bugs/recovery-asks-too-few-voters.md)
@@ -464,6 +479,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Review of changed tests after clones and the change feed](bugs/review-of-changed-tests-after-clones-and-the-feed.md)
 - [Review of changed tests after the work on routes and scans](bugs/review-of-changed-tests-after-routes-and-scans.md)
 - [Review of the last changed tests before 0.3.0](bugs/review-of-changed-tests-before-0.3.0.md)
+- [Review of the changed tests for 0.3.1](bugs/review-of-changed-tests-for-0.3.1.md)
 - [Review of clones, the sweep and the import guards](bugs/review-of-clones.md)
 - [Review of the repair of damaged files, and of credential renewal](bugs/review-of-disk-repair-fixes.md)
 - [Review of the final fixes before 0.3.0, and of the checks removed since 0.2.0](bugs/review-of-final-fixes-and-removed-checks.md)
