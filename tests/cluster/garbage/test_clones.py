@@ -283,3 +283,17 @@ def test_clone_of_paths_at_the_length_limit(cluster, tmp_path):
         with pytest.raises(OSError) as raised:
             team_client.create(f"/c{parent[2:]}/{name_bytes * 'f'}f")
         assert raised.value.errno == errno.ENAMETOOLONG
+
+
+@pytest.mark.parametrize("suffix", [
+    "/notes.ridgeway-clone-x", "/.ridgeway-clone-x/file", "/.ridgeway-clone-" + 25 * "a" + "/file",
+    "/.ridgeway-clone-01234567-0123456789abcdef"])
+def test_path_that_resembles_a_staging_path_has_the_usual_limit(cluster, tmp_path, suffix):
+    with ridgeway.Client(cluster.issue_config(tmp_path, "team", "--write", "/")) as team_client:
+        parent = "/similar" + 16 * ("/" + 250 * "d")
+        path = f"{parent}/{(4096 - len(parent) - len(suffix)) * 'p'}{suffix}"
+        assert len(path) == 4097
+        team_client.mkdir(path.rpartition("/")[0], parents=True)
+        with pytest.raises(OSError) as raised:
+            team_client.create(path)
+        assert raised.value.errno == errno.ENAMETOOLONG
