@@ -49,5 +49,5 @@ When a write would wait, it drops all scans at once. A backup is dropped only wi
 | The command always reads at full speed into a file | Every export would need disk space, and a long one still fails |
 | **The last two, but only once a shard's cut is on one replica** | Chosen |
 
-**Cost.** The third restart waits for the rest of the running scans at full speed. A command of release 0.3.0, or one without space in `$TMPDIR`, keeps the cluster unsettled until its reader has finished; `status` names the node and the credential.
+**Cost.** The third restart waits for the rest of the running scans at full speed. A command of release 0.3.0, or one without space in `$TMPDIR`, keeps the cluster unsettled for 20 s, and then only [while a scan reads](../bugs/idle-scan-blocks-rolling-restart.md).
 A node of 0.3.0 does not report its cuts, so the upgrade from it does not wait, and a scan then survives only if it is spooled in time.

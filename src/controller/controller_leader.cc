@@ -45,6 +45,7 @@ pb::NodeReport CopyWithoutShardLoads(const pb::NodeReport& report) {
   if (report.has_recent_clients()) *copy.mutable_recent_clients() = report.recent_clients();
   if (report.has_disk_damage()) *copy.mutable_disk_damage() = report.disk_damage();
   *copy.mutable_conflicting_map_addresses() = report.conflicting_map_addresses();
+  *copy.mutable_cuts() = report.cuts();
   copy.set_map_version(report.map_version());
   copy.set_replica_count(report.replica_count());
   return copy;

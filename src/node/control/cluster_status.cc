@@ -17,6 +17,7 @@
 #include "protocol/disk_damage.h"
 #include "protocol/garbage_messages.h"
 #include "protocol/node_health.h"
+#include "protocol/scan_activity.h"
 #include "raft/copy_advice.h"
 #include "raft/history.h"
 #include "runtime/cluster_time.h"
@@ -45,10 +46,18 @@ const Report* FindReport(const std::map<Id, const Report*>& reports, Id id) {
   return found == reports.end() ? nullptr : found->second;
 }
 
+bool HasReadingScan(const pb::NodeReport& report) {
+  return absl::c_any_of(report.cuts(), [](const pb::OpenCuts& cuts) {
+    return absl::c_any_of(cuts.running_scan_ids(), [](uint64_t scan) {
+      return scan != kRecentStartMarker && DecodeScanActivity(scan) == ScanActivity::kReading;
+    });
+  });
+}
+
 class StatusBuilder {
  public:
   StatusBuilder(const MapCopy& copy, const std::vector<pb::NodeReport>& reports)
-      : copy_(copy), map_(copy.map()) {
+      : copy_(copy), map_(copy.map()), has_reading_scan_(absl::c_any_of(reports, HasReadingScan)) {
     for (const pb::NodeReport& report : reports) node_reports_[report.node()] = &report;
     for (const pb::NodeReport& report : reports) {
       if (IsFromOtherHistory(report)) continue;
@@ -203,19 +212,32 @@ class StatusBuilder {
 
   void FindSoleScanReplicas(pb::GroupStatus& group) {
     if (group.replicas_size() < 2) return;
-    std::map<uint64_t, std::vector<NodeId>> nodes_by_scan;
+    std::map<uint64_t, std::map<NodeId, ScanActivity>> activities_by_scan;
     for (const NodeId id : group.replicas()) {
       const pb::NodeReport* report = FindReport(node_reports_, id);
       if (report == nullptr) continue;
       const auto cuts = std::ranges::find(report->cuts(), group.id(), &pb::OpenCuts::shard);
       if (cuts == report->cuts().end()) continue;
-      for (const uint64_t cut_id : cuts->running_scan_ids()) nodes_by_scan[cut_id].push_back(id);
+      for (const uint64_t scan : cuts->running_scan_ids())
+        activities_by_scan[DecodeScanCutId(scan)][id] = DecodeScanActivity(scan);
     }
-    for (const auto& [cut_id, nodes] : nodes_by_scan) {
-      if (nodes.size() > 1 || absl::c_linear_search(group.sole_scan_replicas(), nodes[0])) continue;
-      group.add_sole_scan_replicas(nodes[0]);
-      sole_scan_nodes_.insert(nodes[0]);
+    const bool has_recent_start = activities_by_scan.erase(kRecentStartMarker) > 0;
+    for (const auto& [cut_id, activities] : activities_by_scan) {
+      const auto [node, activity] = *activities.begin();
+      if (activities.size() > 1 || !IsScanAwaited(activity, has_recent_start) ||
+          absl::c_linear_search(group.sole_scan_replicas(), node)) {
+        continue;
+      }
+      group.add_sole_scan_replicas(node);
+      sole_scan_nodes_.insert(node);
     }
+  }
+
+  // After a restart, a command needs time to begin spooling. Later the wait requires progress,
+  // which may be on another shard, where the scan has another cut id.
+  bool IsScanAwaited(ScanActivity activity, bool has_recent_start) const {
+    if (activity == ScanActivity::kTransient) return false;
+    return has_recent_start || (activity != ScanActivity::kYoung && has_reading_scan_);
   }
 
   bool HasDamagedFile() const {
@@ -487,6 +509,7 @@ class StatusBuilder {
 
   const MapCopy& copy_;
   const ClusterMap& map_;
+  const bool has_reading_scan_;
   std::map<NodeId, const pb::NodeReport*> node_reports_;
   std::map<GroupId, const pb::GroupReport*> group_reports_;  // Of the highest term.
   std::map<NodeId, NodeRoles> roles_;

@@ -9,6 +9,7 @@
 #include "controller/report_table.h"
 #include "controller/reported_quorum.h"
 #include "node/reporting/route_changes.h"
+#include "protocol/scan_activity.h"
 #include "raft/history.h"
 #include "shard/state/shard_state.h"
 
@@ -22,6 +23,9 @@ constexpr Duration kRefreshIntervalPerNode = 25ms;
 // Each reply starts a pass of PartitionSizer over the partitions of the node's leaders. This
 // keeps the passes to a small share of the event loop while routes change continuously.
 constexpr Duration kUrgentIntervalPerPartition = 20us;
+
+// The time that a scan gets to notice a replica's restart, and to begin spooling.
+constexpr Duration kRecentStartPeriod = 20s;
 
 Duration GetUrgentInterval(const LocalReplicas& replicas, Duration report_interval) {
   int64_t partition_count = 0;
@@ -151,8 +155,6 @@ pb::NodeReport Reporter::CreateReport() {
     if (member->replica != nullptr) {
       pb::ShardLoad load = member->replica->CreateLoadReport();
       if (group.IsLeader() || load.has_total()) *report.add_loads() = std::move(load);
-      if (pb::OpenCuts cuts = member->replica->DescribeCuts(); cuts.cut_count() > 0)
-        *report.add_cuts() = std::move(cuts);
     }
     if (!group.IsLeader()) continue;
     pb::GroupReport& group_report = *report.add_groups();
@@ -172,6 +174,7 @@ pb::NodeReport Reporter::CreateReport() {
     AddReplicaProblems(status, report);
     AddTermStart(dependencies_.map, status, report);
   }
+  AddOpenCuts(report);
   if (dependencies_.replicas.HasForkedReplica())
     report.mutable_replica_problems()->add_conflicting_peers(local_node_);
   report.set_map_version(dependencies_.map.version());
@@ -180,6 +183,23 @@ pb::NodeReport Reporter::CreateReport() {
     report.add_conflicting_map_addresses(address);
   }
   return report;
+}
+
+// Requires the unready groups in `report`.
+void Reporter::AddOpenCuts(pb::NodeReport& report) {
+  const TimePoint now = dependencies_.loop.Now();
+  const auto& members = dependencies_.replicas.members();
+  std::erase_if(ready_times_, [&](const auto& item) { return !members.contains(item.first); });
+  for (const auto& [id, member] : members) {
+    if (member->replica == nullptr) continue;
+    TimePoint& ready_time = ready_times_.try_emplace(id, now).first->second;
+    if (absl::c_linear_search(report.replica_problems().unready_groups(), id)) ready_time = now;
+    pb::OpenCuts cuts = member->replica->DescribeCuts();
+    if (now - ready_time < kRecentStartPeriod) cuts.add_running_scan_ids(kRecentStartMarker);
+    if (cuts.cut_count() == 0 && cuts.running_scan_ids().empty()) continue;
+    cuts.set_shard(id);
+    *report.add_cuts() = std::move(cuts);
+  }
 }
 
 bool Reporter::HasUnreportedRoutes(ShardId shard, const pb::ShardSummary& summary) const {

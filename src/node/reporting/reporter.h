@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -60,6 +61,7 @@ class Reporter {
  private:
   ControllerContact::Timestamp GetTimestamp() const;
   bool HasUnreportedRoutes(ShardId shard, const pb::ShardSummary& summary) const;
+  void AddOpenCuts(pb::NodeReport& report);
   void ScheduleReport();
   pb::ReportBatch CreateBatch(bool may_omit_report);
   void SendReport(bool is_direct);
@@ -85,6 +87,7 @@ class Reporter {
   uint64_t hint_map_version_ = 0;       // The map version of that reply.
   uint64_t sequence_ = 0;
   std::string known_content_;  // Of the last full report. Empty if the controller may not have it.
+  std::map<GroupId, TimePoint> ready_times_;  // When each replica was new or last unready.
   TimePoint next_refresh_time_;
   TimePoint last_report_time_;
   Timer timer_;

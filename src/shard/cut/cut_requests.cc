@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <functional>
 #include <utility>
 
@@ -79,7 +80,7 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
                           fmt::format("cut {} belongs to another credential", request.cut_id())));
   }
   if (request.has_release()) {
-    cuts_.erase(request.cut_id());
+    ReleaseCut(request.cut_id());
     return respond(pb::CutReply());
   }
   const bool is_first_request =
@@ -91,9 +92,12 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
   }
   const auto found = cuts_.find(request.cut_id());
   if (found == cuts_.end()) return respond(MakeMissingCutError(request, state));
-  found->second.last_request_time = loop_.Now();
+  Cut& cut = found->second;
+  cut.last_request_time = loop_.Now();
+  cut.first_request_time = std::min(cut.first_request_time, cut.last_request_time);
+  if (!request.has_keep_alive()) cut.last_read_time = cut.last_request_time;
   SetExpiry(request.cut_id(), kIdleTimeout);
-  ReadCut(found->second, request, std::move(respond));
+  ReadCut(cut, request, std::move(respond));
 }
 
 void CutStore::ReadCut(const Cut& cut, const pb::CutRequest& request, CutCallback respond) {

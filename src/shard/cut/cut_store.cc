@@ -21,6 +21,10 @@ constexpr Duration kUnusedTimeout = 10s;
 // A running backup or check sends a keep-alive request every second.
 constexpr Duration kAbandonedCutAge = 3s;
 constexpr Duration kRunningScanAge = 10s;
+// The reports in one status differ in age by less than these, if the nodes send them on request or
+// through the controller.
+constexpr Duration kMaxDirectReportSkew = 1s;
+constexpr Duration kMaxRelayedReportSkew = 5s;
 // Another thread frees the pages of a dropped cut.
 constexpr Duration kPageReleaseDelay = 100ms;
 
@@ -181,6 +185,25 @@ void CutStore::SetExpiry(uint64_t cut_id, Duration delay) {
   cuts_.at(cut_id).expiry_timer.Start(delay, [this, cut_id] { cuts_.erase(cut_id); });
 }
 
+void CutStore::ReleaseCut(uint64_t cut_id) {
+  const auto cut = cuts_.extract(cut_id);
+  if (!cut || !cut.mapped().is_scan()) return;
+  const TimePoint now = loop_.Now();
+  std::erase_if(scan_release_times_,
+                [&](const auto& item) { return item.second <= now - kMaxRelayedReportSkew; });
+  scan_release_times_[cut_id] = now;
+}
+
+ScanActivity CutStore::GetScanActivity(const Cut& cut) const {
+  const TimePoint now = loop_.Now();
+  if (cut.first_request_time > now - kMaxDirectReportSkew ||
+      cut.last_request_time <= now - kRunningScanAge) {
+    return ScanActivity::kTransient;
+  }
+  if (cut.first_request_time > now - kMaxRelayedReportSkew) return ScanActivity::kYoung;
+  return cut.last_read_time > now - kRunningScanAge ? ScanActivity::kReading : ScanActivity::kIdle;
+}
+
 pb::OpenCuts CutStore::DescribeCuts() const {
   pb::OpenCuts description;
   description.set_cut_count(cuts_.size());
@@ -192,11 +215,15 @@ pb::OpenCuts CutStore::DescribeCuts() const {
     description.set_shard(cut.tree_image->shard);
     if (!cut.scan_owner) continue;
     description.set_scan_count(description.scan_count() + 1);
-    if (cut.last_request_time > loop_.Now() - kRunningScanAge)
-      description.add_running_scan_ids(cut_id);
+    if (cut.last_request_time > loop_.Now() - kRunningScanAge - kMaxRelayedReportSkew)
+      description.add_running_scan_ids(EncodeRunningScan(cut_id, GetScanActivity(cut)));
     if (++scan_counts[*cut.scan_owner] <= max_scan_count) continue;
     ++max_scan_count;
     description.set_main_scan_owner(*cut.scan_owner);
+  }
+  for (const auto& [cut_id, release_time] : scan_release_times_) {
+    if (release_time > loop_.Now() - kMaxRelayedReportSkew)
+      description.add_running_scan_ids(EncodeRunningScan(cut_id, ScanActivity::kTransient));
   }
   return description;
 }

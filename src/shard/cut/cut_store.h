@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "protocol/scan_activity.h"
 #include "runtime/event_loop.h"
 #include "shard/cut/scan_queue.h"
 #include "shard/replica.h"
@@ -70,7 +71,9 @@ class CutStore {
     const EntryTree& live_tree;
     std::optional<std::string> scan_owner;  // See pb::SubtreeIntent.
     uint64_t scan_token = 0;
+    TimePoint first_request_time = TimePoint::max();
     TimePoint last_request_time = TimePoint::min();
+    TimePoint last_read_time = TimePoint::min();  // Of a request other than a keep-alive.
   };
 
   using CutMap = std::map<uint64_t, Cut>;
@@ -84,6 +87,8 @@ class CutStore {
   uint64_t SumImageBytes() const;
   uint64_t GetPinnedBytes() const;
   bool IsAbandoned(const Cut& cut) const;
+  ScanActivity GetScanActivity(const Cut& cut) const;
+  void ReleaseCut(uint64_t cut_id);
   void DropAbandonedScans();
   CutMap::iterator FindOldestScan();
   void DropCut(CutMap::iterator cut);
@@ -100,6 +105,7 @@ class CutStore {
   CutMap cuts_;
   std::map<uint64_t, uint64_t> pin_results_;  // The cut ids of the latest log indexes.
   std::set<uint64_t> memory_dropped_ids_;     // Of the latest calls of RecordMemoryShortage.
+  std::map<uint64_t, TimePoint> scan_release_times_;  // By cut id, of the recent releases.
   TimePoint last_drop_time_ = TimePoint::min();
 };
 

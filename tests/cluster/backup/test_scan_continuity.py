@@ -3,6 +3,7 @@
 import contextlib
 import signal
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import ridgeway
@@ -82,6 +83,43 @@ def test_cluster_is_not_settled_while_a_scan_depends_on_one_replica(create_clust
         check_export_completes(export)
         start.result()
     cluster.run("status", "--wait")
+
+
+def test_idle_scan_that_cannot_spool_delays_a_rolling_restart_for_a_limited_time(
+        create_cluster, monkeypatch):
+    cluster = create_cluster()
+    create_tree(cluster)
+    with contextlib.ExitStack() as stack:
+        monkeypatch.setenv("TMPDIR", "/nonexistent")
+        export = stack.enter_context(start_export(cluster.config_path))
+        monkeypatch.undo()
+        write_snapshots(cluster)
+        for number in (1, 2):
+            cluster.stop_nodes(number, signal_number=signal.SIGTERM)
+            cluster.start()
+            cluster.run("status", "--wait")
+        check_export_completes(export)
+
+
+def test_short_scans_do_not_unsettle_a_healthy_cluster(create_cluster):
+    cluster = create_cluster()
+    create_tree(cluster)
+    is_finished = threading.Event()
+
+    def run_scans():
+        while not is_finished.is_set():
+            cluster.run("du", "/")
+
+    with ThreadPoolExecutor() as executor:
+        scans = [executor.submit(run_scans) for _ in range(4)]
+        try:
+            for _ in range(150):
+                assert not any(shard["sole_scan_replicas"]
+                               for shard in cluster.get_status()["shards"])
+        finally:
+            is_finished.set()
+        for scan in scans:
+            scan.result()
 
 
 def test_export_survives_a_renewal_under_another_name(create_cluster, tmp_path):
