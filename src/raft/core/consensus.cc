@@ -165,12 +165,6 @@ void Consensus::HandlePeerDisconnected(NodeId peer) {
   }
 }
 
-void Consensus::HandlePeerRestarted(NodeId peer) {
-  if (!leader_ || leader_->HandlePeerRestarted(peer)) return;
-  StepDown();
-  election_.ScheduleCampaign({});
-}
-
 void Consensus::Tick() {
   state_.SaveCommitIndex();
   TrimIdleCache();

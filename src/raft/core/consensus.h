@@ -49,9 +49,6 @@ class Consensus {
   void HandleDurable(LogSequence sequence);
   void HandlePeerDisconnected(NodeId peer);
 
-  // Required before the first message of each boot of `peer`.
-  void HandlePeerRestarted(NodeId peer);
-
   // Runs every Options::tick_interval.
   void Tick();
 

@@ -3,7 +3,6 @@
 #include "base/coverage.h"
 #include "base/injected_bug.h"
 #include "raft/core/membership_change.h"
-#include "raft/core/term_skip.h"
 
 namespace ridgeway::raft {
 namespace {
@@ -169,30 +168,15 @@ bool Leader::Tick() {
 // While this leader was paused or lacked a quorum, the others may have used a later term. A voter
 // that has been rolled back since could complete a quorum for this term, and no election would skip
 // the forgotten one. Of three voters, it cannot leave recovery before it has reached this leader or
-// its witness. Of more, it can, so there the restart of a voter counts as a rollback.
+// its witness. Of more, it can.
 bool Leader::DetectPossibleRollback(TimePoint now) {
   const Duration min_outage = 2 * state_.options.election_timeout;
   const bool has_recovering_voter = std::exchange(has_recovering_voter_, false);
-  const bool was_paused = std::exchange(last_tick_time_, now) < now - min_outage;
-  if (was_paused || GetQuorumTime(now) < now - min_outage) {
+  if (std::min(std::exchange(last_tick_time_, now), GetQuorumTime(now)) < now - min_outage) {
     // Replies that were queued during the outage can hide its continuation for `min_outage`.
     outage_expiry_ = now + 2 * min_outage;
   }
-  if (now >= outage_expiry_) return false;
-  if (state_.GetVoters().size() <= 3) return has_recovering_voter;
-  const bool has_restarted_voter = restart_time_ && now < *restart_time_ + 2 * min_outage;
-  if (has_restarted_voter) {
-    // The voter drops its own skip if a heartbeat of this leader has reached it.
-    RIDGEWAY_COVER("raft.voter_restarted_during_outage");
-    state_.SkipTermsUpTo(ChooseWallTimeTermSkip(state_.term, state_.environment));
-  }
-  return has_recovering_voter || has_restarted_voter || was_paused;
-}
-
-bool Leader::HandlePeerRestarted(NodeId peer) {
-  if (!ContainsNode(state_.GetVoters(), peer)) return true;
-  restart_time_ = state_.environment.Now();
-  return state_.GetVoters().size() <= 3 || !DetectPossibleRollback(*restart_time_);
+  return now < outage_expiry_ && (has_recovering_voter || state_.GetVoters().size() > 3);
 }
 
 TimePoint Leader::GetContactTime(NodeId voter, TimePoint now) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -44,9 +43,6 @@ class Leader {
   // Schedules the heartbeats. Returns false if this leader must step down.
   bool Tick();
 
-  // See Consensus::HandlePeerRestarted. Returns false if this leader must step down.
-  bool HandlePeerRestarted(NodeId peer);
-
   void Flush();
 
  private:
@@ -78,8 +74,7 @@ class Leader {
 
   TimePoint last_tick_time_ = state_.environment.Now();
   TimePoint outage_expiry_;  // Until then, a pause or a loss of the quorum counts as recent.
-  bool has_recovering_voter_ = false;      // One has replied since the last tick.
-  std::optional<TimePoint> restart_time_;  // When a voter's new boot was last seen.
+  bool has_recovering_voter_ = false;  // One has replied since the last tick.
 
   TimePoint start_time_;     // No earlier than the initial Progress::quorum_time.
   bool must_leave_ = false;  // During the choice of a target for the leader's own removal.

@@ -12,11 +12,6 @@ bool EvidenceExchange::HandleDiskVersion(NodeId sender, const DiskVersion& disk_
     host_.outbox.Add(sender, host_.outbox.CreateSupersededBootsMessage());
     return false;
   }
-  if (std::exchange(boot_nonces_[sender], disk_version.boot_nonce) != disk_version.boot_nonce) {
-    for (auto& [id, replica] : directory_.GetReplicas()) {
-      replica.UpdateConsensus().HandlePeerRestarted(sender);
-    }
-  }
   host_.outbox.ValidateAcknowledgement(sender, disk_version.boot_nonce);
   host_.rollback_detector.RecordDiskVersion(sender, disk_version);
   const std::string evidence = host_.rollback_detector.TakeDueEvidence(sender, disk_version);

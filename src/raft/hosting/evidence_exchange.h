@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <map>
 
 #include "raft/hosting/replica_directory.h"
@@ -35,8 +33,7 @@ class EvidenceExchange {
   HostContext& host_;
   ReplicaDirectory& directory_;
   std::map<GroupId, TimePoint> first_removal_times_;
-  absl::flat_hash_map<NodeId, uint64_t> boot_nonces_;  // Of each peer's last accepted packet.
-  TimePoint superseding_time_;                         // Before it, no evidence supersedes a boot.
+  TimePoint superseding_time_;  // Before it, no evidence supersedes a boot.
 };
 
 }  // namespace ridgeway::raft
