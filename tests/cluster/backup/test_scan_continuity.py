@@ -97,7 +97,7 @@ def test_idle_scan_that_cannot_spool_delays_a_rolling_restart_for_a_limited_time
         for number in (1, 2):
             cluster.stop_nodes(number, signal_number=signal.SIGTERM)
             cluster.start()
-            cluster.run("status", "--wait")
+            cluster.run("status", "--wait", "--timeout", 120)
         check_export_completes(export)
 
 
