@@ -313,6 +313,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Some hot directories were never split](bugs/hot-directory-not-split.md)
 - [Faults of huge pages stalled the event loops](bugs/huge-page-faults.md)
 - [Identical concurrent `set_quota` calls took quadratic time](bugs/identical-quota-changes.md)
+- [An idle scan that could not spool blocked a rolling restart](bugs/idle-scan-blocks-rolling-restart.md)
 - [Import judges a column by its name](bugs/import-columns.md)
 - [An import without the admin role leaked a moved location](bugs/import-leaks-moved-location.md)
 - [An import could create a file whose data the garbage queue then freed](bugs/import-of-queued-locations.md)
@@ -330,6 +331,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A recovery's inventory had no memory bound](bugs/inventory-without-reservation.md)
 - [A node that had not joined suppressed every critical alert](bugs/joining-node-hides-alerts.md)
 - [A recovery of both shards of a migration kept the older copy](bugs/joint-recovery-keeps-older-partition.md)
+- [Above 64 nodes, a rolling restart failed running scans](bugs/large-cluster-status-omits-scans.md)
 - [A recovery on the last host did not restart the retention of the trash](bugs/last-host-purges-recovered-trash.md)
 - [The last host of a cluster trusted a clock that had been outvoted](bugs/last-host-trusts-its-clock.md)
 - [A late copy of a control request undid a later one](bugs/late-control-requests.md)
@@ -510,6 +512,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Open scans stalled the writes of all teams](bugs/scans-stall-writes.md)
 - [Send intervals outlasted an overload](bugs/send-intervals-outlast-overload.md)
 - [`status --wait` returned while a follower was far behind](bugs/settled-with-lagging-voter.md)
+- [Short scans made a healthy cluster not settled](bugs/short-scans-unsettle-cluster.md)
 - [A silent participant held up transactions that did not need it](bugs/silent-participant.md)
 - [A silent seed or name server failed or blocked calls and restarts](bugs/silent-seeds.md)
 - [A failed commit of simplecache discarded the writes of other threads](bugs/simplecache-commit-captures-writes.md)
@@ -522,6 +525,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Small faults of hosts, commands and fsspec](bugs/small-faults.md)
 - [Small errors of the operator's tools](bugs/small-operator-errors.md)
 - [A snapshot of an earlier incarnation was loaded](bugs/snapshot-of-earlier-incarnation.md)
+- [Any path with a clone's staging prefix could exceed the limit](bugs/staging-prefix-exceeds-path-limit.md)
 - [A cached lookup was older than `max_staleness` allows](bugs/stale-cached-lookups.md)
 - [A failed shard blocked a path that it had just given up](bugs/stale-route-of-a-failed-shard.md)
 - [One node's stale map hid a shard](bugs/stale-shard-count.md)
