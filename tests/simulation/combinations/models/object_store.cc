@@ -78,7 +78,8 @@ void ObjectStore::RecordDuplicate(EntryId id, const EntryView& entry, ObjectId o
     return false;
   });
   object.has_duplicate |= is_unguarded;
-  if (has_owner) return;
+  // A recovery can bring back an owner of a freed object. That does not protect a new duplicate.
+  if (has_owner && !(is_unguarded && object.is_freed)) return;
   if (is_unguarded && IsWithinDelay(object)) {
     RIDGEWAY_COVER("combination.object_reused_within_delay");
   } else if (is_unguarded || (object.has_duplicate && object.has_orphaned_copy)) {
