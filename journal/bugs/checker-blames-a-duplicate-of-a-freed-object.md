@@ -7,4 +7,4 @@ The model counted the offline file as an owner, and so took the duplicate for on
 
 **Fix.** A duplicate of an object that is already freed is outside the guarantee, whatever other files have it. Restores, imports and recoveries are checked as before.
 
-**Tests.** None of its own.
+**Tests.** None of its own. The seed failed without the fix, and passed with it.

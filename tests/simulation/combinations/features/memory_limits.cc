@@ -1,4 +1,5 @@
 #include "simulation/combinations/feature.h"
+#include "simulation/combinations/models/memory_limit.h"
 #include "simulation/combinations/path_generator.h"
 #include "simulation/faults/invariant_checker.h"
 
@@ -21,7 +22,10 @@ class MemoryLimits final : public Feature {
     options.measure_usage = [this, index] { return ProcessUsage{MeasureNode(index)}; };
   }
 
-  void StartObserving() override { has_cluster_ = true; }
+  void StartObserving() override {
+    model_ = &world_.GetModel<MemoryLimitModel>();
+    model_->limit_bytes = limit_bytes_;
+  }
 
   void RunActivePhase(Actor& actor) override {
     const size_t padding_count = random_.GenerateBetween(50, 400);
@@ -40,7 +44,7 @@ class MemoryLimits final : public Feature {
 
  private:
   uint64_t MeasureNode(size_t index) {
-    if (!has_cluster_) return 0;
+    if (model_ == nullptr) return 0;  // The cluster does not exist yet.
     std::map<ShardId, uint64_t> largest_states;
     std::set<ShardId> local_shards;
     uint64_t state_bytes = 0;
@@ -54,9 +58,7 @@ class MemoryLimits final : public Feature {
     // A lagging replica needs the memory of a current one.
     uint64_t current_state_bytes = 0;
     for (const ShardId shard : local_shards) current_state_bytes += largest_states[shard];
-    // At the end, and for a recovery, the operator provides memory for all that the node has. The
-    // limit then applies only to a snapshot, which a garbage backlog can make that large.
-    if (!world_.IsActive() || world_.forbids_faults()) {
+    if (model_->IsGrowthUnlimited()) {
       RecordRequiredBytes(current_state_bytes - state_bytes, last_snapshot_spare_times_[index]);
       return 0;
     }
@@ -79,7 +81,7 @@ class MemoryLimits final : public Feature {
   std::map<size_t, TimePoint> last_spare_times_;
   std::map<size_t, TimePoint> last_snapshot_spare_times_;
   TimePoint peak_end_;
-  bool has_cluster_ = false;
+  MemoryLimitModel* model_ = nullptr;
 };
 
 const FeatureRegistration<MemoryLimits> kRegistration("memory_limits", 0.2);
