@@ -54,3 +54,34 @@ Every removed line of an existing test was read up to 412eadd2, except the adapt
 
 **What remains.** The verification drops a wrongly released location before a collector sees it. The combination simulator and the independent check watch only deliveries, so they no longer detect such a release.
 The directed tests and the fault simulator count the queued entries, and still do.
+
+## Second reading of the changed tests
+
+A model that wrote none of these changes read them. It built and ran nothing, so the authors' results with mutants and seeds are not confirmed here.
+One change is weaker without a justification in the manual: the reduced load during long outages.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| c8caad9c: `test_refused_commit_fails_only_the_descriptors_that_wrote` | As strict, with its companion | The idle descriptor is now write-only, and the assertions are the same. With a read-write one, the former test required the discard that lost SQLite's rows. `test_idle_updater_inherits_refused_changes` has that case, with exact contents on both hosts. The manual's rule changed in the same commit |
+| c8caad9c: the mount's model | As strict | It still predicts one error and one content for each call, and keeps a draft under the manual's condition. It refuses commits only at `fsync`, so only directed tests cover a refused `close` |
+| c4b6399e: the mount's model | As strict | A publication ends the sharing of the host's other versions with later opens. That changes a prediction only after another client's write, where the manual lets an open file keep its version. No outcome became optional |
+| ffba1eca: `SuspensionsInShortSuccessionStopNoDelivery` | Stricter assertion, easier workload; justified | An expected failure now requires the delivery. But the loop has 1,000 rounds instead of 200, and omits a suspension on request, as the new command does. A cluster test covers the real command. **Gap:** overlapping commands and those of 0.3.0 still starve a collector. The manual says so, but that case lost its expected failure, and is not among the README's known issues |
+| 74cad6c2: the simulated operator | As strict | No checker changed. The seal's refusal was correct, and the operator unseals only a tree with a copy that it must delete. The manual now has that step |
+| 2d763347: `garbage_settings.cc` | Stricter | The same exemption now requires the report's warning |
+| 2d763347: `garbage_delivery.cc` | Stricter | It excuses a subset of the former restarts of the delay. It still excuses a restore beside which another one merely completed. It may fail a correct `garbage resume` that gets `no_space` and so reuses the other command's reason |
+| 2d763347: `test_scan_integrity.py` | Stricter | It only adds assertions and tests |
+| 2d763347: the killed restore | Stricter | The delay counts from the later `garbage resume`, and an empty batch within it is required. Only an attempt that was too slow is repeated; a delivery in time fails at once |
+| 2d763347: the sweep's evidence | Stricter | Violations are found as before, and a sweep after the last fault no longer counts. A sweep between two faults does, so it need not overlap one |
+| d636651f: the CPU time of a long outage | **Weaker; not justified by a promise** | It changes the workload and the timing because a seed was slow. In about 2% of the seeds, each feature acts only once in about 5 s in the middle of the outage, and the extension ends if another fault ends the outage. The checkers, the drawn durations and the load at both ends stay. Lost are minutes of full load, such as seed 65's 43 suspensions and backlog of 187,000 locations. The cost is recorded. To be as strict, make the checkers cheaper, or keep a run at the full rate with its own timeout |
+| c54ed7b1: a snapshot as a shortage | Weaker; justified | It excuses more early purges. The manual says that a snapshot above 85% of the limit waits for purges, and the seed's had 86%. The model's 80% and 2.5 s are those of its other phases |
+| 1b4c6f08: a recovery's warning | Stricter in part, weaker in part; justified | The exemption for unguarded writers is gone. An object whose sharing was interrupted needs no warning, since the recovery's search can miss it. Owners are counted by id, as before. No test shows the cause, since the seed no longer reaches it |
+| 084a3844: a duplicate of a freed object | Weaker; justified | It exempts only an unguarded writer's file whose object was freed before that write, which no queue can protect. The delivery that freed it is still checked, and so are restores, imports and recoveries |
+| 9e53900d: the backlog during a recovery | Lighter workload; justified | The simulated nodes report a resident size of 0 then, so a shard outgrew a limit at which a real node refuses writes. The manual lets a node refuse such a replica. No checker changed, and the cap applies only with a limit and in those phases. At half the limit it is lower than needed, and may keep seeds from the purge that c54ed7b1 excuses |
+| 8b8eaa76: `test_sum_omits_a_target_without_a_grant` | As exact, for a weaker promise | It requires 0 instead of an error, so `du` silently omits an unreadable target. The manual changed in the same commit, and the error was in no release. It is no fault test. A new test requires pyarrow to fail instead of omitting data |
+| 8b8eaa76: `test_interrupted_open_stores_nothing` | As strict | The interrupt moved from the resolution of links into the writer's constructor, where an object could be stored |
+| 726de18c: the line of an export's root | As strict, except for one case | The counts stay exact, both forms of the root are tested, and the recorder drops the root by its path. The mirror's test of an empty directory now gives it a mode. An empty one without attributes has no line, so its export no longer proves that it is complete. That is a documented refusal and no loss, but that test no longer covers it |
+| 00d41b2e: the step-down of a leader of five voters | As strict as before the undone change | The sources are again those before 846748ac, and no earlier test lost an assertion. The test of the undone fix is an expected failure with a known issue. The one-way partition lasts 2.5 s instead of 0.8 s, which covers the defect that the shorter one missed; both durations would be better |
+
+The commits of the combinations were read up to 9e53900d.
+
+Since then, the reduced load is an option that only the fixed seeds use, the starved collector is a known issue, and the one-way partition has both durations.

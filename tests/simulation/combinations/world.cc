@@ -93,8 +93,10 @@ void World::ExtendActivePhase(Duration min_remaining_time) {
 }
 
 void World::ExtendForLongOutage(Duration outage_duration) {
-  throttle_start_ = std::max(active_end_, GetRunningTime() + kOutageMargin);
-  throttle_end_ = GetRunningTime() + outage_duration - kOutageMargin;
+  if (throttles_long_outages) {
+    throttle_start_ = std::max(active_end_, GetRunningTime() + kOutageMargin);
+    throttle_end_ = GetRunningTime() + outage_duration - kOutageMargin;
+  }
   ExtendActivePhase(outage_duration + kOutageMargin);
 }
 

@@ -153,6 +153,7 @@ class World {
 
   // Data may then expire late, and the times in reports may be wrong.
   bool has_wrong_clock = false;
+  bool throttles_long_outages = false;  // See CombinationOptions.
   // The last time at which a node had been short of memory for long enough to purge the trash.
   TimePoint last_shortage_time;
 

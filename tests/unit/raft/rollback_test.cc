@@ -454,6 +454,17 @@ class FiveVoterRollbackTest : public UnwitnessedRollbackTest {
     StartNode(4);
   }
 
+  void ExpectTermSkipAfterOneWayPartition(Duration duration) {
+    ASSERT_NO_FATAL_FAILURE(RollBackDuringPartitionOfLeader());
+    cluster.GetNetwork().Heal();
+    for (const NodeId node : {2, 4}) {
+      cluster.GetNetwork().BlockOneWay(cluster.GetAddress(node), cluster.GetAddress(3));
+    }
+    RunFor(duration);
+    cluster.GetNetwork().Heal();
+    ExpectTermSkip();
+  }
+
   // Node 3 resumes before node 2 or 4 campaigns. The witness has a later term and a compacted log.
   void ForkHistoryWithPausedLeader() {
     ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 2, 3, 4, 5}));
@@ -497,14 +508,11 @@ TEST_F(FiveVoterRollbackTest, PartitionedLeaderSkipsTheTermOfTheWitness) {
 
 // Node 2 would drop its own term skip if the leader went on leading.
 TEST_F(FiveVoterRollbackTest, LeaderThatReceivesNothingSkipsTheTermOfTheWitness) {
-  ASSERT_NO_FATAL_FAILURE(RollBackDuringPartitionOfLeader());
-  cluster.GetNetwork().Heal();
-  for (const NodeId node : {2, 4}) {
-    cluster.GetNetwork().BlockOneWay(cluster.GetAddress(node), cluster.GetAddress(3));
-  }
-  RunFor(2500ms);
-  cluster.GetNetwork().Heal();
-  ExpectTermSkip();
+  ExpectTermSkipAfterOneWayPartition(2500ms);
+}
+
+TEST_F(FiveVoterRollbackTest, LeaderThatBrieflyReceivesNothingSkipsTheTermOfTheWitness) {
+  ExpectTermSkipAfterOneWayPartition(800ms);
 }
 
 TEST_F(FiveVoterRollbackTest, KnownIssueLeaderWithoutASpareVoterStepsDownEarly) {
