@@ -7,8 +7,11 @@
 
 namespace ridgeway::raft {
 
-// Tunes every group of a host. No option affects safety.
+// Tunes every group of a host. No option but `cluster_id` affects safety.
 struct Options {
+  // Unless it is 0, a replica loads no snapshot that names another cluster.
+  uint64_t cluster_id = 0;
+
   // The period of heartbeats and of all timeout checks.
   Duration tick_interval = 40ms;
 
