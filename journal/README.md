@@ -145,6 +145,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Verified delivery of garbage](design/verified-delivery.md)
 - [Rolling from 0.2.0: the version gate, the hold and the client's version](design/version-gate.md)
 - [Versions and ids that name one file](design/versions-and-ids.md)
+- [Where the time of `peak` goes at 200M entries](design/where-the-time-goes.md)
 - [Worker processes](design/worker-processes.md)
 - [Admission at the log's entrance](design/write-admission.md)
 - [Batching of proposals and appends](design/write-batching.md)
@@ -186,6 +187,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [`admin check` passed a replica that `status` reported as diverged](bugs/check-passes-diverged-witness.md)
 - [A check passed another node's files, and the start then discarded the log](bugs/check-passes-files-of-another-node.md)
 - [`admin check` exited with 0 although its `ok` was false](bugs/check-succeeds-with-shared-locations.md)
+- [A checker blamed the product for a writer's duplicate of a freed object](bugs/checker-blames-a-duplicate-of-a-freed-object.md)
 - [A checker expected a recovery to name an owner that a restore added after its search](bugs/checker-expects-a-warning-for-a-later-owner.md)
 - [A checker reported a purge for a snapshot that did not fit](bugs/checker-ignores-a-snapshot-above-the-memory-limit.md)
 - [The checkpoint example hung or leaked when one process was killed](bugs/checkpoint-example-crashes.md)
@@ -201,6 +203,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The collapse of `peak` on many machines](bugs/collapse.md)
 - [The example collector leaked the objects of an fsspec store](bugs/collector-example-layout.md)
 - [The example collector retried without a delay](bugs/collector-example-spins.md)
+- [A combination never settled, because a shard was larger than the memory limit](bugs/combination-backlog-exceeds-the-memory-limit.md)
 - [A combination seed with a long outage took many minutes of CPU time](bugs/combination-seed-with-a-long-outage-runs-for-minutes.md)
 - [Commands destroyed or confused the operator's files](bugs/commands-destroy-files.md)
 - [Commands and procedures exited with 0 without doing their work](bugs/commands-report-false-success.md)
