@@ -46,10 +46,15 @@ It now publishes for the writers' descendants, and fails for others. The rule fo
 | Fail each `open` and lock until the present handles are closed | SQLite's last connection checkpoints without a lock of `-shm`, from the reverted index |
 | Fail all handles, as 0.3.0 did | A mapping gets `SIGBUS` after another process's exit, and a new connection still finds `-wal` and `-shm` in disagreement |
 | Publish only at the `close` of a handle that wrote | A writer's exit has the same effect as a reader's |
-| **Keep changes in place while another handle depends on them** | Chosen. The call still fails, and the next publication includes them |
+| Keep changes in place while another handle can read and write them | Built first. A refused checkpoint of the only connection still discarded frames that `-shm` indexed |
+| Also for the caller's own handle | It misses a connection that opens under a seal. SQLite then opens all three files read-only, and its lock keeps the index in use |
+| **Keep changes in place while any handle can read them, or another has changed them** | Chosen. It is what the page cache does. The call still fails, and the next publication includes them |
 
 The staged object of a failed publication may be immutable, deleted or published, so the next change or publication copies the whole file once. That cost was not measured. After a failed sync of that object, the copy fails, since its bytes may be gone.
-An update with an unknown outcome is recognized by its locations, or it would look like another client's write. Conflicts, appends, overwrites, renames and truncations by path still discard.
+An update with an unknown outcome is recognized by its locations, or it would look like another client's write. Conflicts, appends, overwrites and truncations by path still discard, and so does `O_TRUNC`.
+
+A `FLUSH` does not say whether it is the last close, so the discard waits for the last reader's `RELEASE`. That makes no further attempt after a failed `close`, unless a mapping was written: the program has been told that the changes
+are not stored. The price is that a long-lived reader keeps refused bytes visible on its host, and that a later writer publishes them.
 
 ## 3. Completed writes are stored
 

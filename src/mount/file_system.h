@@ -150,11 +150,10 @@ class FileSystem {
   // A failure changes nothing, except that it discards an overwrite.
   Async<Status> Write(HandleId handle_id, WriteRequest request);
   // Publishes the file's changes durably. After a failure they are lost, except changes in place
-  // that another handle depends on. No `write` of the node may be in progress.
+  // while OpenFile::HasDependentHandle. No `write` of the node may be in progress.
   Async<Status> Flush(HandleId handle_id, ThreadId thread = 0);
   // For each close of a descriptor. As Flush, but it leaves out an overwrite of another or a killed
-  // process, and another's partial append. A failure also keeps the changes of the handle's own
-  // mapping. It removes the `fcntl` locks of `lock_owner`.
+  // process, and another's partial append. It removes the `fcntl` locks of `lock_owner`.
   Async<Status> Close(HandleId handle_id, ThreadId thread = 0, uint64_t lock_owner = 0);
   Async<Status> Release(HandleId handle_id);
 
@@ -180,8 +179,6 @@ class FileSystem {
 
   enum class Revalidation : uint8_t { kUnchanged, kRefreshed, kStale, kMissing };
   enum class PartialAppendPolicy : uint8_t { kPublish, kKeep };
-  // kKeep leaves changes in place for the next publication, unless they conflict.
-  enum class FailurePolicy : uint8_t { kDiscard, kKeep };
 
   // For how long a lookup stands for the later requests of its system call.
   static constexpr Duration kLookupLifetime = 100ms;
@@ -265,7 +262,7 @@ class FileSystem {
   // publication.cc. All require the node's lock.
   Async<Status> Publish(NodePointer node,
                         PartialAppendPolicy policy = PartialAppendPolicy::kPublish,
-                        FailurePolicy failure_policy = FailurePolicy::kDiscard);
+                        const Handle* caller = nullptr);
   Async<Result<Entry>> PublishDraft(NodePointer node, Publication& publication);
   Result<Draft::Committed> CommitAttempt(Publication& publication, const Entry& base) const;
   Async<Status> ContinueDraft(NodePointer node, Publication& publication);

@@ -67,6 +67,18 @@ struct OpenFile {
   explicit OpenFile(Draft initial_draft)
       : draft(std::move(initial_draft)), published_size(draft.size()) {}
 
+  // True if a discard of the draft would revert bytes that a handle can read, or has written.
+  // The changes of `caller` do not count, since it gets the error. It may be null.
+  bool HasDependentHandle(const Handle* caller) const {
+    const auto is_failed_reader = [](const Handle* writer) {
+      return writer->mode.can_read && !writer->error.ok();
+    };
+    return reader_count > std::ranges::count_if(writers, is_failed_reader) ||
+           std::ranges::any_of(writers, [&](const Handle* writer) {
+             return writer != caller && writer->has_changes;
+           });
+  }
+
   Draft draft;  // The bytes that the kernel's size and pages stand for.
   uint32_t handle_count = 0;
   uint32_t reader_count = 0;
@@ -92,6 +104,9 @@ struct OpenFile {
 
   // The sizes and locations of this draft's updates with an unknown outcome. At most one applies.
   std::vector<std::pair<uint64_t, std::vector<Location>>> uncertain_updates;
+
+  // Of the last close, if the draft has outlived that failure, and has not changed since.
+  Status close_error;
 
   // A rename returns it, so that the file does not replace another without its lost changes.
   Status rename_error;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "base/check.h"
 #include "base/path.h"
 #include "mount/file_system.h"
@@ -15,18 +17,6 @@ constexpr int kMaxAncestorCount = 64;
 constexpr size_t kMaxUnreportedErrorCount = 65536;
 
 bool CanMapForWriting(const Handle* writer) { return writer->mode.can_read && writer->error.ok(); }
-
-// True if a discard of the draft would revert bytes that `writer` has written, or may rely on.
-// SQLite's idle connections, for one, find frames of the -wal file through the -shm file.
-bool DependsOnDraft(const Handle* writer) {
-  return writer->has_changes || CanMapForWriting(writer);
-}
-
-bool HasOtherDependentHandle(const OpenFile& file, const Handle& handle) {
-  return std::ranges::any_of(file.writers, [&](const Handle* writer) {
-    return writer != &handle && DependsOnDraft(writer);
-  });
-}
 
 }  // namespace
 
@@ -105,9 +95,7 @@ Async<Status> FileSystem::Flush(HandleId handle_id, ThreadId thread) {
     if (status.ok() && node->file->overwrite && !handle.mode.can_write) {
       status = co_await CheckOverwriter(node, thread);
     }
-    const bool is_shared = HasOtherDependentHandle(*node->file, handle);
-    const FailurePolicy policy = is_shared ? FailurePolicy::kKeep : FailurePolicy::kDiscard;
-    if (status.ok()) status = co_await Publish(node, PartialAppendPolicy::kPublish, policy);
+    if (status.ok()) status = co_await Publish(node, PartialAppendPolicy::kPublish, &handle);
   }
   if (HasAppendsInOtherVersion(node->entry, node)) co_await PublishAppends(node->entry.id, thread);
   if (const auto unreported = unreported_errors_.extract(node->entry.id);
@@ -169,12 +157,11 @@ Async<Status> FileSystem::PublishAtClose(Handle& handle, ThreadId thread) {
       return process_id == 0 || process_id == host_.GetProcessId(thread);
     });
   }
-  // The handle's own mapping outlives the close of a descriptor.
-  const bool is_shared =
-      (file.is_mapped && CanMapForWriting(&handle)) || HasOtherDependentHandle(file, handle);
-  co_return co_await Publish(
-      node, is_complete ? PartialAppendPolicy::kPublish : PartialAppendPolicy::kKeep,
-      is_shared ? FailurePolicy::kKeep : FailurePolicy::kDiscard);
+  const Status status = co_await Publish(
+      node, is_complete ? PartialAppendPolicy::kPublish : PartialAppendPolicy::kKeep, &handle);
+  // A mapping outlives the close of its descriptor, so its Release makes another attempt.
+  if (file.is_dirty && !file.is_mapped) file.close_error = status;
+  co_return status;
 }
 
 Async<Status> FileSystem::Release(HandleId handle_id) {
@@ -185,21 +172,25 @@ Async<Status> FileSystem::Release(HandleId handle_id) {
   co_await lock;
   OpenFile& file = *node->file;
   if (file.partial_append && file.partial_append->handle == &handle) file.partial_append.reset();
+  file.reader_count -= std::exchange(handle.mode.can_read, false);
   const bool is_last_writer = std::ranges::none_of(
       file.writers, [&](const Handle* writer) { return writer != &handle && writer->has_changes; });
+  const bool ends_draft = file.is_dirty && !file.HasDependentHandle(&handle);
   Status status;
-  // A shared mapping can write after the last close.
-  if (handle.has_changes && (is_last_writer || !file.overwrite)) {
+  if (!file.close_error.ok()) {
+    if (ends_draft) DiscardDraft(*node, std::exchange(file.close_error, Status()));
+  } else if (ends_draft || (handle.has_changes && (is_last_writer || !file.overwrite))) {
+    // A shared mapping can write after the last close.
     const bool is_abandoned = file.overwrite && file.overwrite->IsAbandoned();
-    const bool is_shared = HasOtherDependentHandle(file, handle);
-    status = co_await Publish(node, PartialAppendPolicy::kKeep,
-                              is_shared ? FailurePolicy::kKeep : FailurePolicy::kDiscard);
-    if (!status.ok() && file.is_dirty) {  // The remaining handles publish the kept draft.
-      for (Handle* const writer : file.writers) writer->has_changes = DependsOnDraft(writer);
-    } else if (!status.ok() && !is_abandoned &&
-               unreported_errors_.size() < kMaxUnreportedErrorCount) {
+    status = co_await Publish(node, PartialAppendPolicy::kKeep, &handle);
+    if (!status.ok() && !file.is_dirty && !is_abandoned &&
+        unreported_errors_.size() < kMaxUnreportedErrorCount) {
       unreported_errors_[node->entry.id] = status;
     }
+  }
+  // The remaining handles publish a refused draft, and get the error if it is discarded.
+  if (handle.has_changes && file.is_dirty && !(status.ok() && file.close_error.ok())) {
+    for (Handle* const writer : file.writers) writer->has_changes |= CanMapForWriting(writer);
   }
   RemoveHandle(handle_id);
   co_return status;
@@ -207,9 +198,12 @@ Async<Status> FileSystem::Release(HandleId handle_id) {
 
 // An unmount drops the requests for Release that the kernel has queued.
 Async<Status> FileSystem::PublishOpenFiles() {
-  std::vector<NodePointer> nodes;
+  std::map<NodeId, NodePointer> nodes;
   for (const auto& [handle_id, handle] : handles_) {
-    if (handle.has_changes && !handle.node->file->overwrite) nodes.push_back(handle.node);
+    const OpenFile& file = *handle.node->file;
+    if (file.is_dirty && !file.overwrite && (handle.has_changes || file.close_error.ok())) {
+      nodes.emplace(handle.node->id, handle.node);
+    }
   }
   Status first_failure;
   size_t pending_count = nodes.size();
@@ -219,7 +213,7 @@ Async<Status> FileSystem::PublishOpenFiles() {
     co_await lock;
     co_return co_await Publish(node);
   };
-  for (const NodePointer& node : nodes) {
+  for (const auto& [id, node] : nodes) {
     Spawn(publish(node), [&](const Status& status) {
       if (first_failure.ok()) first_failure = status;
       if (--pending_count == 0) is_done.Set();

@@ -78,7 +78,7 @@ struct FileSystem::Publication {
 };
 
 Async<Status> FileSystem::Publish(NodePointer node, PartialAppendPolicy policy,
-                                  FailurePolicy failure_policy) {
+                                  const Handle* caller) {
   OpenFile& file = *node->file;
   if (!file.is_dirty || node->is_unlinked) co_return Status();
   if (file.overwrite && file.overwrite->IsAbandoned()) {
@@ -124,7 +124,9 @@ Async<Status> FileSystem::Publish(NodePointer node, PartialAppendPolicy policy,
   if (!draft_status.ok()) {
     spdlog::error("cannot store {}: {}", QuoteText(calls_.GetPath(Target(node))),
                   (entry.ok() ? draft_status : entry.status()).ToString());
-    const bool keeps_draft = failure_policy == FailurePolicy::kKeep && !entry.ok() &&
+    // As in the page cache after a failed fsync, the bytes stay. A program can have described them
+    // in another file, as SQLite does with the frames of -wal in -shm.
+    const bool keeps_draft = file.HasDependentHandle(caller) && !entry.ok() &&
                              status.code() != ErrorCode::kVersionMismatch &&
                              file.change_kind == ChangeKind::kOther && !file.overwrite &&
                              !file.partial_append;
@@ -249,7 +251,7 @@ Async<Status> FileSystem::ContinueDraft(NodePointer node, Publication& publicati
   file.overwrite.reset();
   file.own_attributes.reset();
   file.uncertain_updates.clear();
-  file.rename_error = Status();
+  file.close_error = file.rename_error = Status();
   file.is_dirty = file.partial_append.has_value();
   if (file.partial_append) file.partial_append->follows_changes = false;
   for (Handle* const writer : file.writers) {

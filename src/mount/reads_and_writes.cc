@@ -115,7 +115,7 @@ Async<Result<uint64_t>> FileSystem::WriteDraft(Handle& handle, const WriteReques
   }
   // The kernel waits for a write that extends the file, and then sends its own request to sync.
   if (request.is_synchronous && file.draft.size() == former_size) {
-    RIDGEWAY_CO_RETURN_IF_ERROR(co_await Publish(node));
+    RIDGEWAY_CO_RETURN_IF_ERROR(co_await Publish(node, PartialAppendPolicy::kPublish, &handle));
   }
   co_return offset;
 }
@@ -185,6 +185,7 @@ Async<Status> FileSystem::ChangeDraft(Handle& handle, ChangeKind kind,
   }
   file.change_kind = !file.is_dirty || file.change_kind == kind ? kind : ChangeKind::kOther;
   file.is_dirty = handle.has_changes = true;
+  file.close_error = Status();
   file.partial_append.reset();
   file.mtime_ns = loop_.GetWallTimeNs();
   file.has_explicit_mtime = file.has_reported_mtime = false;
@@ -206,7 +207,8 @@ Async<Status> FileSystem::BeginOverwrite(Handle& handle, ThreadId thread) {
   OpenFile& file = *node->file;
   if (!file.overwrite && file.draft.size() > 0 && !node->is_unlinked) {
     // The former contents include the unpublished changes of other handles, which get any error.
-    std::ignore = co_await Publish(node);
+    const Status status = co_await Publish(node);
+    if (!status.ok() && file.is_dirty) DiscardDraft(*node, status);
     if (file.has_diverged) co_return MakeStaleError();
     RIDGEWAY_CO_RETURN_IF_ERROR(handle.error);
     file.overwrite.emplace();

@@ -55,18 +55,48 @@ def test_rename_fails_while_a_descriptor_has_lost_its_changes(mount, client, dir
     file = open(mount / "temporary", "wb", 0)
     file.write(b"new")
     with refuse_commits(client, directory), expect_errno(errno.EROFS):
-        os.rename(mount / "temporary", mount / "good")
+        os.fsync(file.fileno())
     for call in (lambda: os.rename(mount / "temporary", mount / "good"), file.close):
         with expect_errno(errno.EROFS):
             call()
     assert (mount / "good").read_bytes() == b"former"
 
 
+def test_refused_rename_loses_no_changes(mount, other_mount, client, directory):
+    (mount / "good").write_bytes(b"former")
+    with open(mount / "temporary", "wb", 0) as file:
+        file.write(b"new")
+        with refuse_commits(client, directory), expect_errno(errno.EROFS):
+            os.rename(mount / "temporary", mount / "good")
+        assert (other_mount / "good").read_bytes() == b"former"
+        os.rename(mount / "temporary", mount / "good")
+        assert (other_mount / "good").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("has_reader", [False, True])
+def test_refused_changes_stay_until_the_last_close(mount, other_mount, client, directory,
+                                                   has_reader):
+    (mount / "file").write_bytes(b"old")
+    with FileProcess() as writer, FileProcess() as reader:
+        assert writer.run_call("open", str(mount / "file"), os.O_RDWR) is None
+        assert writer.run_call("write", b"new") == 3
+        with refuse_commits(client, directory):
+            assert writer.run_call("fsync") == "EROFS"
+            assert writer.run_call("pread", 9, 0) == b"new"
+            if has_reader:
+                assert reader.run_call("open", str(mount / "file"), os.O_RDONLY) is None
+            assert writer.run_call("close") == "EROFS"
+        if has_reader:
+            assert reader.run_call("pread", 9, 0) == (mount / "file").read_bytes() == b"new"
+            assert reader.run_call("close") is None
+    assert (mount / "file").read_bytes() == (other_mount / "file").read_bytes() == b"old"
+
+
 def test_refused_commit_fails_only_the_descriptors_that_wrote(mount, client, directory):
     (mount / "file").write_bytes(b"former")
     with open(mount / "file", "rb", 0) as reader, \
             open(os.open(mount / "file", os.O_WRONLY), "wb", 0) as updater:
-        writer = open(mount / "file", "r+b", 0)
+        writer = open(mount / "file", "w+b", 0)
         writer.write(b"lost changes")
         assert os.pread(reader.fileno(), 99, 0) == b"lost changes"
         with refuse_commits(client, directory):
@@ -145,19 +175,28 @@ def test_idle_updater_inherits_refused_changes(mount, other_mount, client, direc
     assert (other_mount / "file").read_bytes() == b"new"
 
 
-@pytest.mark.xfail(strict=True, reason="a failed fsync discards frames that the -shm file indexes")
-def test_refused_checkpoint_of_the_only_sqlite_connection(mount, client, directory):
+@pytest.mark.parametrize("call", ["checkpoint", "child"])
+def test_refused_checkpoint_of_the_only_sqlite_connection(mount, other_mount, client, directory,
+                                                          call):
     with closing(sqlite3.connect(mount / "data.db", isolation_level=None)) as connection:
         connection.executescript("""
             pragma journal_mode=wal; create table rows (value); insert into rows values (1);
             pragma synchronous=normal; insert into rows values (zeroblob(20000))""")
-        with refuse_commits(client, directory), pytest.raises(sqlite3.OperationalError):
-            connection.execute("pragma wal_checkpoint")
+        with refuse_commits(client, directory):
+            if call == "child":  # Its close of the inherited descriptors is refused.
+                subprocess.run(["true"], check=True, timeout=60)
+            else:
+                with pytest.raises(sqlite3.OperationalError):
+                    connection.execute("pragma wal_checkpoint")
         assert subprocess.run([sys.executable, "-c", f"""
 import sqlite3
 connection = sqlite3.connect({str(mount / "data.db")!r})
-assert connection.execute("pragma integrity_check").fetchall() == [("ok",)]"""],
-                              timeout=120).returncode == 0
+assert connection.execute("pragma integrity_check").fetchall() == [("ok",)]
+connection.executescript("insert into rows values (3)")"""], timeout=120).returncode == 0
+        connection.execute("insert into rows values (4)")
+    with closing(sqlite3.connect(other_mount / "data.db")) as connection:
+        assert connection.execute("pragma integrity_check").fetchall() == [("ok",)]
+        assert connection.execute("select count(*) from rows").fetchall() == [(4,)]
 
 
 @pytest.mark.parametrize("event", ["refusal", "repair", "other host"])
@@ -185,15 +224,14 @@ for _ in range({count}):
         else:
             insert_rows(other_mount, 1)
         insert_rows(mount, 5)
-        if event == "repair":
-            connection.execute("insert into rows values (2)")
-        else:
+        if event == "other host":
             with pytest.raises(sqlite3.OperationalError):
                 connection.execute("insert into rows values (2)")
+        else:
+            connection.execute("insert into rows values (2)")
     with closing(sqlite3.connect(mount / "data.db")) as connection:
         assert connection.execute("pragma integrity_check").fetchall() == [("ok",)]
-        assert connection.execute("select count(*) from rows").fetchall() == [
-            (6 if event == "refusal" else 7,)]
+        assert connection.execute("select count(*) from rows").fetchall() == [(7,)]
 
 
 @pytest.mark.parametrize("preparation", [

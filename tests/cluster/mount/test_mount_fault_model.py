@@ -72,7 +72,7 @@ class FileModel:
 
     def keeps_refused_draft(self, version, caller):
         return "other" in version.changes and not version.is_overwrite and any(
-            each is not caller and not each.error and (each.has_changes or each.flags & os.O_RDWR)
+            not each.error and (each.flags != APPEND or (each.has_changes and each is not caller))
             for each in self.list_descriptors(version))
 
     def publish(self, version, caller=None):
