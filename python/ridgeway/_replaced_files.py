@@ -45,6 +45,17 @@ def preserve_file(client: Client, store: ObjectStore, path: str, contents: Conte
 def _create_trashed_file(client: Client, path: str, entry: Entry, copy: NewObject) -> str:
     """Returns the former path of the trashed directory. After a refusal, no file has `copy`."""
     parent, name = posixpath.split(path)
+    while True:  # The trash counts against no quota, so the copy may reach it from outside one.
+        try:
+            return _create_in_trashed_directory(client, parent, name, entry, copy)
+        except OSError as error:
+            if error.errno != errno.EDQUOT or not is_refusal(error) or parent == "/":
+                raise
+        parent = posixpath.dirname(parent)
+
+
+def _create_in_trashed_directory(client: Client, parent: str, name: str, entry: Entry,
+                                 copy: NewObject) -> str:
     directory = posixpath.join(parent, f".replaced-{secrets.token_hex(8)}")
     client.mkdir(directory)
     try:

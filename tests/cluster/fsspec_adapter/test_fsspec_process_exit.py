@@ -92,7 +92,12 @@ def test_unclosed_overwrite_needs_no_free_quota(file_system, directory, path, li
     file_system.client.set_quota(directory, **limits)
     errors = run_program(file_system, path, "file_system.open(path, 'w').write('new')")
     assert (file_system.ls(directory, detail=False), file_system.cat(path)) == ([path], b"new")
-    assert read_named_object(file_system, errors) == b"old"
+    match = re.search(r"in the trash, in '(.*?)'", errors)
+    assert match, errors
+    tree, = [tree for tree in file_system.client.list_trash() if tree.path == match[1]]
+    file_system.client.restore_trash(tree.id)
+    assert file_system.cat(f"{tree.path}/{path.rpartition('/')[2]}") == b"old"
+    file_system.client.remove_tree(tree.path, permanent=True)
 
 
 def test_unclosed_overwrite_needs_only_a_grant_for_the_file(cluster, file_system, path, tmp_path):
