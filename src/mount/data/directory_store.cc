@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <sodium.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <atomic>
@@ -223,6 +224,9 @@ Result<std::shared_ptr<StagedObject>> DirectoryStore::CreateObject() {
 
 Status DirectoryStore::MoveObject(int file, const std::string& staging_path, bool has_name,
                                   const PendingObject& object, std::atomic<bool>& has_failed_sync) {
+  // A collector spares a locked object, however long this process is suspended. A file system
+  // without locks leaves only the checks of the staging entry.
+  std::ignore = flock(file, LOCK_SH | LOCK_NB);
   const std::string entry_path = GetEntryPath(object);
   if (!Descriptor(open(entry_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666)).IsOpen()) {
     return MakeStoreError("create", entry_path);
@@ -238,6 +242,8 @@ Status DirectoryStore::MoveObject(int file, const std::string& staging_path, boo
     has_failed_sync = true;
     return MakeStoreError("sync", path);
   }
+  // A collector could not find the lock before the object was at its location.
+  if (access(entry_path.c_str(), F_OK) != 0) return MakeStoreError("find", entry_path);
   RIDGEWAY_RETURN_IF_ERROR(ToStoreError(SyncParentDirectory(path)));
   return ToStoreError(SyncAncestors(directory));
 }

@@ -115,6 +115,40 @@ def test_collector_fails_the_publication_of_a_running_writer(client, tmp_path, s
     assert (file_system.cat("/file"), list_contents(file_system)) == (b"old", [b"old"])
 
 
+def test_collector_spares_a_writer_that_is_suspended_in_close(client, file_system):
+    create = file_system.client.create
+
+    def collect_and_create(*arguments, **options):
+        collect_garbage(client, file_system.object_store)
+        return create(*arguments, **options)
+
+    with mock.patch.object(file_system.client, "create", collect_and_create):
+        file_system.pipe("/file", b"new")
+    collect_garbage(client, file_system.object_store)
+    assert (file_system.cat("/file"), list_contents(file_system)) == (b"new", [b"new"])
+
+
+def test_collector_that_misses_the_lock_frees_no_object_of_a_writer(client, file_system):
+    create = file_system.client.create
+
+    def collect_and_create(*arguments, **options):
+        with mock.patch("ridgeway.staging._is_object_locked", return_value=False):
+            free_abandoned_objects(client, file_system.object_store, 0)
+        collect_garbage(client, file_system.object_store)
+        return create(*arguments, **options)
+
+    with (mock.patch.object(file_system.client, "create", collect_and_create),
+          pytest.raises(OSError, match="write it again")):
+        file_system.pipe("/file", b"new")
+    collect_garbage(client, file_system.object_store)
+    assert (file_system.cat("/file"), list_contents(file_system)) == (b"new", [b"new"])
+
+
+def refuse_locks():
+    """Stands for a store without locks, such as S3."""
+    return mock.patch("fcntl.flock", side_effect=OSError(errno.ENOSYS, "no locks"))
+
+
 def test_close_fails_if_a_collector_overtakes_its_publication(client, file_system):
     create = file_system.client.create
 
@@ -122,7 +156,7 @@ def test_close_fails_if_a_collector_overtakes_its_publication(client, file_syste
         free_abandoned_objects(client, file_system.object_store, 0)
         return create(*arguments, **options)
 
-    with (mock.patch.object(file_system.client, "create", collect_and_create),
+    with (refuse_locks(), mock.patch.object(file_system.client, "create", collect_and_create),
           pytest.raises(OSError, match="write it again")):
         file_system.pipe("/file", b"new")
     collect_garbage(client, file_system.object_store)

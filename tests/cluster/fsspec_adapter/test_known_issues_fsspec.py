@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from expected_failure import convert_setup_assertions
-from test_fsspec_staging import client, collect_garbage, file_system
+from test_fsspec_staging import client, collect_garbage, file_system, refuse_locks
 from test_fsspec_writer_owners import run_program
 from test_fsspec_writers import restore_replaced_files
 
@@ -25,16 +25,17 @@ os._exit(0)""")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy needs two new entries")
-def test_file_that_an_unclosed_writer_replaces_under_a_full_quota_is_in_the_trash(file_system):
-    file_system.pipe("/full/file", b"old")
-    file_system.client.set_quota("/full", entries=1)
+def test_file_that_an_unclosed_writer_replaces_with_one_grant_is_in_the_trash(client, file_system,
+                                                                              tmp_path):
+    config_path = client.cluster.issue_config(tmp_path, "writer", "--write", "/file")
+    restricted = type(file_system)(config_path, object_store=tmp_path / "objects")
     with convert_setup_assertions():
-        run_program(file_system, "/full/file", "file_system.open(path, 'w').write('new')")
-    assert restore_replaced_files(file_system, "/full/file") == [b"old"]
+        run_program(restricted, "/file", "file_system.open(path, 'w').write('new')")
+    assert restore_replaced_files(file_system, "/file") == [b"old"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing refuses the late write")
-def test_writer_that_is_suspended_in_close_publishes_no_freed_object(client, file_system):
+def test_suspended_writer_of_a_store_without_locks_publishes_no_freed_object(client, file_system):
     create = file_system.client.create
 
     def collect_and_create(*arguments, **options):
@@ -43,7 +44,7 @@ def test_writer_that_is_suspended_in_close_publishes_no_freed_object(client, fil
         return create(*arguments, **options)
 
     former_locations = client.lookup("/file").locations
-    with mock.patch.object(file_system.client, "create", collect_and_create):
+    with refuse_locks(), mock.patch.object(file_system.client, "create", collect_and_create):
         with contextlib.suppress(OSError):
             file_system.pipe("/file", b"new")
     assert client.lookup("/file").locations == former_locations

@@ -19,6 +19,7 @@ import pytest
 
 import ridgeway.fsspec
 from documentation import Page
+from file_process import FileProcess
 from local_cluster import BUILD_DIRECTORY, REPOSITORY_ROOT, get_program_path, wait_until
 from mounts import (client, create_mount, delete_objects, expect_errno, is_mounted, list_objects,
                     mount, other_mount, require_fuse, store_objects, unmount)
@@ -176,10 +177,30 @@ def test_write_without_a_reply_keeps_its_object(cluster, create_mount, other_mou
     file.write(b"new")
     with pause_nodes(cluster), expect_errno(errno.ETIMEDOUT):
         file.close()
-    free_abandoned_objects(client, FsspecObjectStore(tmp_path / "objects"), 0)
+
+    def mark_staging_entry():
+        free_abandoned_objects(client, FsspecObjectStore(tmp_path / "objects"), 0)
+        return not list(tmp_path.glob("objects/0/.staging/*.pending"))
+
+    wait_until(mark_staging_entry, "the release of the object's lock")
     assert {path.suffix: path.read_bytes() for path in list_objects(tmp_path)} == {
         "": b"new", ".abandoned": b""}
     assert (other_mount / "file").read_bytes() in (b"", b"new")
+
+
+def test_collector_spares_the_object_of_a_publication(cluster, mount, other_mount, client,
+                                                      tmp_path):
+    store = FsspecObjectStore(tmp_path / "objects")
+    free_abandoned_objects(client, store, 0)  # The client learns the cluster's id.
+    with FileProcess() as writer:
+        assert writer.run_call("open", str(mount / "file"), os.O_WRONLY | os.O_CREAT) is None
+        assert writer.run_call("write", b"new") == 3
+        with pause_nodes(cluster):
+            writer.start_call("close")
+            wait_until(lambda: len(list_objects(tmp_path)) == 2, "the object and its staging entry")
+            assert free_abandoned_objects(client, store, 0) == 0
+        assert writer.get_result() is None
+    assert (other_mount / "file").read_bytes() == b"new"
 
 
 @pytest.fixture
