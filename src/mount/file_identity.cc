@@ -1,5 +1,6 @@
 #include "mount/file_identity.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 namespace ridgeway::mount {
@@ -34,11 +35,26 @@ bool IsRepairOf(const Entry& former, const Entry& current) {
          former.mtime_ns == current.mtime_ns && GetGeneration(former) == GetGeneration(current);
 }
 
-std::optional<UserAttributes> AdvanceGeneration(const Entry& entry) {
-  UserAttributes attributes = GetUserAttributes(entry);
-  attributes[std::string(kGenerationAttribute)] = fmt::format("{:x}", entry.version);
+std::optional<UserAttributes> AdvanceGeneration(const Attributes& current, uint64_t version, int64_t change_time_ns) {
+  UserAttributes attributes = current.user_attributes.value_or(UserAttributes());
+  std::string& generation = attributes[std::string(kGenerationAttribute)];
+  generation = fmt::format("{:x}.{:x}", version, change_time_ns);
+  if (!IsWithinLimits(attributes)) generation.resize(generation.find('.'));
   if (!IsWithinLimits(attributes)) return std::nullopt;
   return attributes;
+}
+
+std::optional<int64_t> FindChangeTimeNs(const Attributes& attributes) {
+  if (!attributes.user_attributes) return std::nullopt;
+  const auto generation = attributes.user_attributes->find(std::string(kGenerationAttribute));
+  if (generation == attributes.user_attributes->end()) return std::nullopt;
+  const size_t dot_offset = generation->second.find('.');
+  int64_t time_ns = 0;
+  if (dot_offset == std::string::npos ||
+      !absl::SimpleHexAtoi(generation->second.substr(dot_offset + 1), &time_ns)) {
+    return std::nullopt;
+  }
+  return time_ns;
 }
 
 bool IsWithinLimits(const UserAttributes& attributes) {

@@ -219,6 +219,7 @@ class FileSystem {
 
   // metadata.cc. All but the last require the node's lock.
   Async<Status> ChangeSize(NodePointer node, MetadataChange& change);
+  Async<Status> AdvanceChangeTime(NodePointer node);
   Async<Status> UpdateMetadata(NodePointer node, const UpdateBuilder& build_update);
   Async<Result<Entry>> ReadConflictingEntry(Target target, ConflictHistory& history);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mount/file_identity.h"
 #include "mount/file_system.h"
 #include "mount/node_lock.h"
 
@@ -231,8 +232,10 @@ NodeInfo FileSystem::Describe(const Node& node) const {
   result.st_size = size;
   result.st_blksize = kPreferredIoBytes;
   result.st_blocks = (size + kStatBlockBytes - 1) / kStatBlockBytes;
-  result.st_atim = result.st_ctim = result.st_mtim =
-      ToTimespec(node.file && node.file->is_dirty ? node.file->mtime_ns : node.entry.mtime_ns);
+  const int64_t mtime_ns =
+      node.file && node.file->is_dirty ? node.file->mtime_ns : node.entry.mtime_ns;
+  result.st_atim = result.st_mtim = ToTimespec(mtime_ns);
+  result.st_ctim = ToTimespec(std::max(mtime_ns, FindChangeTimeNs(attributes).value_or(mtime_ns)));
   return info;
 }
 

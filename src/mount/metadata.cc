@@ -114,6 +114,25 @@ Async<Status> FileSystem::SetUserAttribute(NodeId id, std::string name,
   co_return co_await UpdateMetadata(node, build_update);
 }
 
+// For a file that replaces another. An incremental backup knows the name, and would otherwise skip
+// the file because of its age. A refusal is no error: the rename has its own checks.
+Async<Status> FileSystem::AdvanceChangeTime(NodePointer node) {
+  const int64_t now_ns = loop_.GetWallTimeNs();
+  if (node->entry.is_directory() || node->entry.is_symlink() ||
+      node->entry.mtime_ns > now_ns - kMaxReportedTimeAge.count()) {
+    co_return Status();
+  }
+  const UpdateBuilder build_update = [&](const Attributes& current, UpdateOptions& update) {
+    update.attributes.user_attributes = AdvanceGeneration(current, update.if_version.value_or(0), now_ns);
+    return update.attributes.user_attributes ? Status() : Status(ErrorCode::kNoSpace);
+  };
+  const Status status = co_await UpdateMetadata(node, build_update);
+  if (status.code() != ErrorCode::kUnavailable && status.code() != ErrorCode::kOutcomeUnknown) {
+    co_return Status();
+  }
+  co_return Status(ErrorCode::kUnavailable, status.message());
+}
+
 // Calls `build_update` again whenever the node's entry was out of date.
 Async<Status> FileSystem::UpdateMetadata(NodePointer node, const UpdateBuilder& build_update) {
   if (!node->parent && IsRootPath(options_.root_path)) {

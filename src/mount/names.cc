@@ -186,6 +186,9 @@ Async<Status> FileSystem::Rename(NodeId parent_id, std::string name, NodeId new_
     if (version == source) RIDGEWAY_CO_RETURN_IF_ERROR(status);
     if (!version->is_stale) RIDGEWAY_CO_RETURN_IF_ERROR(version->file->rename_error);
   }
+  if (source && destination && replace) {
+    RIDGEWAY_CO_RETURN_IF_ERROR(co_await AdvanceChangeTime(source));
+  }
   const TimePoint published_at = loop_.Now();
   if (new_parent->parent) StartRefresh(new_parent);
   RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(parent, published_at));

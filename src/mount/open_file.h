@@ -17,6 +17,9 @@ namespace ridgeway::mount {
 
 struct Node;
 
+// By how much a file's time may precede the change that other hosts see.
+inline constexpr Duration kMaxReportedTimeAge = 1s;
+
 using HandleId = uint64_t;  // Never reused.
 
 // Of the thread that makes a call. It is 0 for all threads outside the mount's PID namespace.

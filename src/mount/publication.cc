@@ -14,8 +14,6 @@ namespace {
 // A private view that no handle can read is dropped once it has this many appended bytes.
 constexpr uint64_t kMaxUnreadViewBytes = 16 << 20;
 
-constexpr Duration kMaxReportedTimeAge = 1s;
-
 // Other hosts see the changes only at their publication, and may have compared the file's time
 // before. So it has its own time, unless one was set. But git, for one, expects that a `close`
 // keeps the time of the `fstat` just before it.
@@ -32,12 +30,13 @@ bool IsRefusal(const Status& status) {
 }
 
 UpdateOptions BuildUpdate(const OpenFile& file, const Entry& base, uint64_t size,
-                          const std::vector<Location>& locations, int64_t mtime_ns) {
+                          const std::vector<Location>& locations, int64_t mtime_ns,
+                          int64_t now_ns) {
   UpdateOptions update{
       .size = size, .locations = locations, .mtime_ns = mtime_ns, .if_version = base.version};
   if (locations.size() > 1) update.attributes.layout = {LayoutKind::kConcatenation};
   if (file.change_kind != ChangeKind::kAppends && base.size > 0) {
-    update.attributes.user_attributes = AdvanceGeneration(base);
+    update.attributes.user_attributes = AdvanceGeneration(base.GetAttributes(), base.version, file.has_explicit_mtime ? now_ns : mtime_ns);
   }
   return update;
 }
@@ -163,8 +162,9 @@ Async<Result<Entry>> FileSystem::PublishDraft(NodePointer node, Publication& pub
   for (ConflictHistory history;;) {
     if (committed.ok()) {
       const std::optional<PendingObject>& new_object = committed->new_object;
+      const int64_t now_ns = loop_.GetWallTimeNs();
       UpdateOptions update = BuildUpdate(file, base, publication.size, committed->locations,
-                                         keeps_time ? file.mtime_ns : loop_.GetWallTimeNs());
+                                         keeps_time ? file.mtime_ns : now_ns, now_ns);
       Result<Entry> updated = co_await calls_.Update(Target(node), std::move(update));
       if (new_object && !IsRefusal(updated.status())) publication.RemoveUnusedObject(*new_object);
       if (!IsRefusal(updated.status())) publication.uncertain_locations = committed->locations;

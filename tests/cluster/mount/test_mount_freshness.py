@@ -272,7 +272,21 @@ def test_overwritten_file_takes_all_user_attributes(mount):
     assert len(os.listxattr(mount / "file")) == 64
 
 
-@pytest.mark.xfail(strict=True, reason="no change time is stored")
+@pytest.mark.parametrize("command", ["mv candidate model", "cp -p candidate model",
+                                     "cp candidate model && touch -r candidate model"])
+def test_replacement_by_an_old_file_advances_the_change_time(mount, other_mount, command):
+    (mount / "model").write_bytes(b"old")
+    (mount / "candidate").write_bytes(b"new")
+    os.utime(mount / "candidate", (1000, 1000))
+    backup_time_ns = time.time_ns()
+    subprocess.run(command, shell=True, cwd=mount, check=True, timeout=120)
+    for host in (mount, other_mount):
+        attributes = os.stat(host / "model")
+        assert attributes.st_mtime == 1000 and attributes.st_ctime_ns > backup_time_ns
+        assert not os.listxattr(host / "model")
+
+
+@pytest.mark.xfail(strict=True, reason="only a replacement stores a change time")
 def test_rename_advances_the_change_time(mount, other_mount):
     (mount / "candidate").touch()
     backup_time_ns = time.time_ns()
