@@ -24,6 +24,9 @@ DANGLING_LINK_ERRNOS = (*MISSING_PATH_ERRNOS, errno.EINVAL)
 # As in LocalFileSystem, a listing gives such a link the size 0.
 UNREADABLE_TARGET_ERRNOS = (*DANGLING_LINK_ERRNOS, errno.EACCES)
 
+# Below a link, a change fails with ENOTDIR or with an error of a check that precedes that one.
+_CONCLUSIVE_ERRNOS = (errno.ENOENT, errno.EISDIR, errno.ENOTEMPTY, errno.EAGAIN)
+
 _FINAL_DOTS = re.compile(r"(?:/+\.)+\Z")
 
 
@@ -50,20 +53,34 @@ class LinkFollower:
             raise create_missing_path_error(path)
         return resolved_path, entry
 
+    def change_entry(self, path: str, change: Callable[[str], object]) -> None:
+        """Calls `change` with the path that unlink(2) would change. No link means no lookup."""
+        try:
+            change(path)
+            return
+        except OSError as error:
+            if (not is_refusal(error) or error.errno in _CONCLUSIVE_ERRNOS
+                    or (resolved_path := self.resolve_ancestors([path])[0]) == path):
+                raise
+        change(resolved_path)
+
     def resolve_ancestors(self, paths: List[str]) -> List[str]:
-        """Returns the paths that unlink(2) or rename(2) would change. Takes one batch.
+        return [resolved_path for resolved_path, _ in self.resolve_entries(paths)]
+
+    def resolve_entries(self, paths: List[str]) -> List[tuple[str, Entry | None]]:
+        """Returns the paths and entries that unlink(2) or rename(2) would change. Takes one batch.
 
         A final "/." stays, so that the change of "link/." fails instead of reaching the target.
         """
         stems = [_FINAL_DOTS.sub("", path) if path.endswith("/.") else path for path in paths]
         results = _native.resolve_links_of_many(self._client._get_connection(),
                                                 [stem or "/" for stem in stems], False)
-        resolved_paths = []
+        items = []
         for path, stem, result in zip(paths, stems, results):
             if isinstance(result, OSError):
                 raise result
-            resolved_paths.append(result[0] + path[len(stem):])
-        return resolved_paths
+            items.append((result[0] + path[len(stem):], result[1]))
+        return items
 
     def find_targets(self, paths: List[str],
                      ignored_errnos: Collection[int] = ()) -> List[Entry | None]:

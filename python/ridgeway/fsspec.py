@@ -596,7 +596,10 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         self.client.rmdir(self._resolve_changed_path(path))
 
     def rm_file(self, path: str) -> None:
-        path = self._resolve_changed_path(path)
+        self._check_writable(path)
+        self._follower.change_entry(self._strip_protocol(path), self._delete_file)
+
+    def _delete_file(self, path: str) -> None:
         self.client.delete(path)
         record_move(self, path, None)
 
@@ -645,10 +648,16 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         self._check_writable(path)
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
-        is_limited = recursive and maxdepth is not None
         paths = [name for item in (path if isinstance(path, list) else [path])
                  for name in self._expand_removal(item, maxdepth if recursive else None)]
-        paths = sorted(set(self._resolve_removals(paths)), reverse=True)
+        if len(paths) == 1:
+            return self._follower.change_entry(
+                paths[0], lambda name: self._remove_paths([name], recursive, maxdepth))
+        self._remove_paths(self._resolve_removals(paths), recursive, maxdepth)
+
+    def _remove_paths(self, paths: list[str], recursive: bool, maxdepth: int | None) -> None:
+        is_limited = recursive and maxdepth is not None
+        paths = sorted(set(paths), reverse=True)
         if recursive and not is_limited:  # The trash must receive each directory with its files.
             paths = _omit_descendants(paths)
         for name, result in zip(paths, self.client.delete_many(paths)):
@@ -661,6 +670,11 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
                 record_move(self, name, None)
             elif not is_limited or not list(self.client.list(name, limit=1)):
                 self.client.rmdir(name)
+
+    def _is_directory(self, path: str, entry: Entry | None) -> bool:
+        """As isdir. `entry` is that of `path` itself, which may be a link."""
+        return entry is not None and (entry.type == "directory"
+                                      or (entry.link_target is not None and self.isdir(path)))
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None,
            **options: Any) -> None:
@@ -678,18 +692,16 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
                     re.sub(r"/\*\*(/?)\Z", r"/*\1", str(path))))
             else:
                 sources.append(self._strip_protocol(path))
-        sources = self._follower.resolve_ancestors(sources)
+        targets = self._strip_protocol(path2 if isinstance(path2, list) else [path2])
+        items = self._follower.resolve_entries(sources + targets)
+        sources, destinations = ([name for name, _ in part]
+                                 for part in (items[:len(sources)], items[len(sources):]))
         self._transaction.check_no_pending_file(sources)
-        target = self._strip_protocol(path2)
-        if isinstance(path2, list):
-            destinations = target
-        elif (has_many_sources or (self.isdir(target)
-                                   and sources != [self._resolve_changed_path(target)])
-              or (str(path2).endswith("/") and not self.isdir(sources[0]))):
-            destinations = [posixpath.join(target, posixpath.basename(name)) for name in sources]
-        else:
-            destinations = [target]
-        destinations = self._follower.resolve_ancestors(destinations)
+        if not isinstance(path2, list) and (
+                has_many_sources or (sources != destinations and self._is_directory(*items[1]))
+                or (str(path2).endswith("/") and not self._is_directory(*items[0]))):
+            destinations = self._follower.resolve_ancestors(
+                [posixpath.join(targets[0], posixpath.basename(name)) for name in sources])
         if not len(sources) == len(destinations) == len(set(destinations)):
             raise ValueError(f"mv needs a different destination for each of {len(sources)} sources")
         for source, destination in zip(sources, destinations):

@@ -39,3 +39,24 @@ def test_writer_follows_links(file_system, directory, tmp_path, name, mode):
         f"{directory}/{path.relative_to(local_root)}": path.read_bytes()
         for path in (local_root / "real").rglob("*") if path.is_file()}
     assert all(file_system.islink(f"{directory}/{link_name}") for link_name in LINKS)
+
+
+@pytest.mark.parametrize("method", ["rm", "rm_file"])
+@pytest.mark.parametrize("restriction", ["seal", "grant"])
+def test_removal_follows_a_link_in_a_read_only_directory(cluster, file_system, directory, tmp_path,
+                                                         method, restriction):
+    file_system.pipe(f"{directory}/real/file", b"old")
+    file_system.mkdir(f"{directory}/links")
+    file_system.symlink("../real", f"{directory}/links/real")
+    remover = file_system
+    if restriction == "seal":
+        file_system.client.seal_tree(f"{directory}/links")
+    else:
+        config_path = cluster.issue_config(tmp_path, "writer", "--read", directory,
+                                           "--write", f"{directory}/real")
+        remover = type(file_system)(config_path, object_store=tmp_path / "objects")
+    getattr(remover, method)(f"{directory}/links/real/file")
+    assert file_system.ls(f"{directory}/real") == []
+    with pytest.raises(OSError) as caught:
+        getattr(remover, method)(f"{directory}/links/real")
+    assert caught.value.errno == (errno.EROFS if restriction == "seal" else errno.EACCES)
