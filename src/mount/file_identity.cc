@@ -35,7 +35,8 @@ bool IsRepairOf(const Entry& former, const Entry& current) {
          former.mtime_ns == current.mtime_ns && GetGeneration(former) == GetGeneration(current);
 }
 
-std::optional<UserAttributes> AdvanceGeneration(const Attributes& current, uint64_t version, int64_t change_time_ns) {
+std::optional<UserAttributes> AdvanceGeneration(const Attributes& current, uint64_t version,
+                                                int64_t change_time_ns) {
   UserAttributes attributes = current.user_attributes.value_or(UserAttributes());
   std::string& generation = attributes[std::string(kGenerationAttribute)];
   generation = fmt::format("{:x}.{:x}", version, change_time_ns);

@@ -18,8 +18,10 @@ bool IsSameNode(const Entry& first, const Entry& second);
 // True if `current` has the bytes of `former`, possibly at other locations.
 bool IsRepairOf(const Entry& former, const Entry& current);
 
-// Returns the user attributes for a change of the file's `version`, unless they would exceed a limit.
-std::optional<UserAttributes> AdvanceGeneration(const Attributes& current, uint64_t version, int64_t change_time_ns);
+// Returns the user attributes for a change of the file's `version`, unless they would exceed a
+// limit.
+std::optional<UserAttributes> AdvanceGeneration(const Attributes& current, uint64_t version,
+                                                int64_t change_time_ns);
 
 // Returns the time of the last AdvanceGeneration, if `attributes` has one.
 std::optional<int64_t> FindChangeTimeNs(const Attributes& attributes);

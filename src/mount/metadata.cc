@@ -123,7 +123,8 @@ Async<Status> FileSystem::AdvanceChangeTime(NodePointer node) {
     co_return Status();
   }
   const UpdateBuilder build_update = [&](const Attributes& current, UpdateOptions& update) {
-    update.attributes.user_attributes = AdvanceGeneration(current, update.if_version.value_or(0), now_ns);
+    update.attributes.user_attributes =
+        AdvanceGeneration(current, update.if_version.value_or(0), now_ns);
     return update.attributes.user_attributes ? Status() : Status(ErrorCode::kNoSpace);
   };
   const Status status = co_await UpdateMetadata(node, build_update);

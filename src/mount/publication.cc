@@ -36,7 +36,8 @@ UpdateOptions BuildUpdate(const OpenFile& file, const Entry& base, uint64_t size
       .size = size, .locations = locations, .mtime_ns = mtime_ns, .if_version = base.version};
   if (locations.size() > 1) update.attributes.layout = {LayoutKind::kConcatenation};
   if (file.change_kind != ChangeKind::kAppends && base.size > 0) {
-    update.attributes.user_attributes = AdvanceGeneration(base.GetAttributes(), base.version, file.has_explicit_mtime ? now_ns : mtime_ns);
+    update.attributes.user_attributes = AdvanceGeneration(
+        base.GetAttributes(), base.version, file.has_explicit_mtime ? now_ns : mtime_ns);
   }
   return update;
 }

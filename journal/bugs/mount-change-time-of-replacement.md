@@ -1,0 +1,13 @@
+# An incremental backup missed an old file that replaced another
+
+**Found by.** A model as tester.
+
+**Symptom.** After `mv candidate model` or `cp -p candidate model`, `tar -g` skipped `model`, and a restore returned the replaced bytes.
+
+**Cause.** The change time was the modification time. GNU tar saves each name that its last run did not see, but for a known name it relies on the two times.
+
+**Fix.** The attribute that marks an overwrite now has its time, which is the change time if it is the later one. A rename onto a file sets it too. See [the rules](../design/mount-rules.md#times).
+
+**Open.** An old file that takes the name of a removed one, and renames by other kinds of client.
+
+**Test.** `test_replacement_by_an_old_file_advances_the_change_time`.
