@@ -36,8 +36,14 @@ Async<Result<NodeInfo>> FileSystem::Lookup(NodeId parent_id, std::string name, T
   // The call may start at a descriptor. The two lookups share their round trip.
   const TimePoint requested_at = loop_.Now();
   const bool has_descriptor = parent->listing_count > 0 && parent->parent;
-  if (has_descriptor) StartRefresh(parent);
+  const bool may_precede_creation = parent->parent && parent->child_created_at &&
+                                    requested_at - *parent->child_created_at < kLookupLifetime &&
+                                    !nodes_.FindChild(*parent, name);
+  if (has_descriptor || may_precede_creation) StartRefresh(parent);
   Result<NodeInfo> info = co_await LookupEntry(parent, name, thread);
+  if (info.code() == ErrorCode::kNotFound) {
+    parent->child_missing_at = std::max(parent->child_missing_at, std::optional(requested_at));
+  }
   if (has_descriptor) {
     const Status status = co_await VerifyDirectory(parent, requested_at);
     if (!status.ok() && info.ok()) nodes_.Forget(info->id, 1);

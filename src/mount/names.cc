@@ -94,7 +94,10 @@ Async<Result<Entry>> FileSystem::CreateOrFindEntry(NodePointer node, const Creat
 
 Async<Result<Entry>> FileSystem::CreateEntry(NodePointer parent, std::string_view name,
                                              NewEntry new_entry) {
-  RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(parent, loop_.Now()));
+  // The kernel looks the name up in the same system call, so a refresh since then suffices.
+  TimePoint min_start = std::exchange(parent->child_missing_at, std::nullopt).value_or(loop_.Now());
+  if (loop_.Now() - min_start >= kLookupLifetime) min_start = loop_.Now();
+  RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(parent, min_start));
   Attributes attributes{
       .mode = new_entry.mode & kMaxMode, .uid = new_entry.owner.uid, .gid = new_entry.owner.gid};
   if (const struct stat inherited = Describe(*parent).attributes; inherited.st_mode & S_ISGID) {
@@ -113,6 +116,7 @@ Async<Result<Entry>> FileSystem::CreateEntry(NodePointer parent, std::string_vie
           : calls_.Create(Target(parent, name), {.mtime_ns = mtime_ns, .attributes = attributes});
   Result<Entry> entry = co_await creation;
   if (!entry.ok()) CheckAncestors(parent, entry.status());
+  parent->child_created_at = loop_.Now();
   co_return entry;
 }
 

@@ -54,6 +54,8 @@ struct Node {
 
   // Directories only.
   std::shared_ptr<DirectoryRefresh> refresh;  // Null unless one is in progress.
+  std::optional<TimePoint> child_created_at;  // By this mount, the last time.
+  std::optional<TimePoint> child_missing_at;  // The start of such a lookup since that creation.
   size_t attached_child_count = 0;
   bool is_moving = false;
   uint32_t listing_count = 0;  // Its open descriptors.

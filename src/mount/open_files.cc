@@ -28,7 +28,11 @@ Async<Result<HandleId>> FileSystem::Open(NodeId id, OpenMode mode, ThreadId thre
     NodeLock lock(loop_, mode.can_write ? node : nullptr);
     co_await lock;
     if (mode.can_write && !node->is_unlinked) {
-      RIDGEWAY_CO_RETURN_IF_ERROR(co_await CheckWritable(node));
+      const TimePoint requested_at = loop_.Now();
+      if (node->parent->parent) StartRefresh(node->parent);  // It shares the round trip.
+      const Status status = co_await CheckWritable(node);
+      RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(node->parent, requested_at));
+      RIDGEWAY_CO_RETURN_IF_ERROR(status);
     }
     if (OpenFile* const file = node->file.get(); file && mode.can_write) {
       if (file->has_diverged && !mode.is_append) co_return MakeStaleError();
@@ -68,8 +72,7 @@ Async<Status> FileSystem::PrepareOpen(NodePointer node, OpenMode mode, ThreadId 
     }
     if (*result == Revalidation::kMissing && mode.can_write) co_return MakeStaleError();
   }
-  if (!mode.can_write) co_return Status();
-  co_return co_await VerifyDirectory(node->parent, now);
+  co_return Status();
 }
 
 // Finds a seal or a missing grant now, since many programs ignore the result of close. A file that
