@@ -1,5 +1,6 @@
 #include "transfer/location_states.h"
 
+#include "admin/environment.h"
 #include "base/errors.h"
 
 namespace ridgeway {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr uint8_t kWrittenFlag = 0x80;
 constexpr uint8_t kMovedFlag = 0x40;
+constexpr uint8_t kRequeuedFlag = 0x20;
 
 constexpr std::pair<LocationHazard, std::string_view> kHazardDescriptions[] = {
     {LocationHazard::kDelivered,
@@ -33,10 +35,20 @@ bool LocationStates::IsWritten(const Location& location) const {
   return (GetFlags(location) & kWrittenFlag) != 0;
 }
 
-void LocationStates::MarkMoved(std::span<const Location> locations) {
+std::vector<Location> LocationStates::SelectKeptLocations(std::span<const Location> locations) {
+  std::vector<Location> kept;
   for (const Location& location : locations) {
-    if (const auto index = input_.FindLocationIndex(location)) flags_[*index] |= kMovedFlag;
+    const std::optional<size_t> index = input_.FindLocationIndex(location);
+    if (!index) continue;
+    const bool is_kept = GetEnvironment().Now() < keep_deadline_;
+    flags_[*index] |= is_kept ? kMovedFlag : kRequeuedFlag;
+    if (is_kept) kept.push_back(location);
   }
+  return kept;
+}
+
+bool LocationStates::IsRequeued(const Location& location) const {
+  return (GetFlags(location) & kRequeuedFlag) != 0;
 }
 
 bool LocationStates::IsMoved(const Location& location) const {

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
+#include "transfer/deferred_updates.h"
 
 namespace ridgeway {
 namespace {
@@ -40,6 +41,20 @@ Status VisitImportedFiles(Client& client, const ImportSource& source, LocationFi
     if (find_location((*record)->locations)) paths.push_back((*record)->path);
     if (paths.size() < kLookupBatchSize) continue;
     RIDGEWAY_RETURN_IF_ERROR(VisitFiles(client, std::exchange(paths, {}), visit));
+  }
+}
+
+Status VisitImportedAndTemporaryFiles(Client& client, const ImportSource& source,
+                                      const InputIndex& input, LocationFinder find_location,
+                                      ImportedFileVisitor visit) {
+  RIDGEWAY_RETURN_IF_ERROR(VisitImportedFiles(client, source, find_location, visit));
+  const std::string directory = GetTemporaryOwnerDirectory(input);
+  if (!client.Lookup(directory).ok()) return {};
+  for (const std::unique_ptr<Scan> scan = client.List(directory);;) {
+    RIDGEWAY_ASSIGN_OR_RETURN(page, scan->ReadPage());
+    if (page.empty()) return {};
+    for (const auto& [name, file] : page)
+      RIDGEWAY_RETURN_IF_ERROR(visit(JoinPath(directory, name), file));
   }
 }
 

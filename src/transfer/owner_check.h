@@ -8,6 +8,7 @@
 
 #include "admin/session.h"
 #include "transfer/import_source.h"
+#include "transfer/input_index.h"
 
 namespace ridgeway {
 
@@ -20,6 +21,11 @@ using ImportedFileVisitor = absl::FunctionRef<Status(const std::string& path, co
 // Visits those that exist, until the first error.
 Status VisitImportedFiles(Client& client, const ImportSource& source, LocationFinder find_location,
                           ImportedFileVisitor visit);
+
+// VisitImportedFiles, and then all temporary owners that a failed import of `input` has left.
+Status VisitImportedAndTemporaryFiles(Client& client, const ImportSource& source,
+                                      const InputIndex& input, LocationFinder find_location,
+                                      ImportedFileVisitor visit);
 
 // Fails with exists if a file of VisitImportedFiles has such a location now.
 // `danger` continues "PATH has the location L, ".

@@ -143,15 +143,24 @@ def test_import_waits_for_a_collector_that_earlier_imports_have_starved(cluster,
     assert client.lookup("/data/second").locations == [(7, 101)]
 
 
+def start_blocked_move(cluster, client, directory, last_lines=""):
+    """A writer's import gives the objects of /data/1 and /data/2 to /data/new and /data/kept."""
+    config_path = cluster.issue_config(directory, "writer", "--write", "/data")
+    padding = "".join(f"/data/padding/{index},\n" for index in range(CHUNK_RECORD_COUNT))
+    process = start_blocked_import(
+        config_path, directory, "/data/new,7:1\n/data/kept,7:2\n" + padding,
+        last_lines="/data/1,7:101\n/data/2,7:102\n" + last_lines)
+    wait_until(lambda: client.lookup_many(["/data/new"])[0], "/data/new exists")
+    return process
+
+
 @pytest.mark.parametrize("is_renamed", [False, True])
+@pytest.mark.parametrize("initial_delay_s", [0, 3600])
 def test_moved_location_is_delivered_once_its_new_owner_is_gone(cluster, client, tmp_path,
-                                                                is_renamed):
-    config_path = cluster.issue_config(tmp_path, "writer", "--write", "/data")
-    first_lines = "/data/new,7:1\n/data/kept,7:2\n" + "".join(
-        f"/data/padding/{index},\n" for index in range(CHUNK_RECORD_COUNT))
-    with start_blocked_import(config_path, tmp_path, first_lines,
-                              last_lines="/data/1,7:101\n/data/2,7:102\n") as process:
-        wait_until(lambda: client.lookup_many(["/data/new"])[0], "/data/new exists")
+                                                                is_renamed, initial_delay_s):
+    cluster.run("garbage", "enable", "--delay", initial_delay_s)
+    with start_blocked_move(cluster, client, tmp_path) as process:
+        cluster.run("garbage", "enable", "--delay", 0)
         if is_renamed:
             client.rename("/data/new", "/team/renamed")
         else:
@@ -160,4 +169,19 @@ def test_moved_location_is_delivered_once_its_new_owner_is_gone(cluster, client,
         assert drain_garbage(cluster, client, held_count=1) == [3]
         process.communicate()
     assert client.lookup("/data/1").locations == [(7, 101)]
-    assert drain_garbage(cluster, client, held_count=is_renamed) == ([] if is_renamed else [1])
+    held_count = is_renamed + (initial_delay_s == 0)
+    assert drain_garbage(cluster, client, held_count=held_count) == ([] if is_renamed else [1])
+
+
+def test_killed_update_leaks_no_moved_location(cluster, client, tmp_path):
+    # These lines fill the chunk, and the bad ones block the import again.
+    last_lines = "".join(f"/data/later/{index},\n" for index in range(CHUNK_RECORD_COUNT))
+    with start_blocked_move(cluster, client, tmp_path, last_lines + "again,\n" * 20_000) as process:
+        client.delete("/data/new")
+        assert drain_garbage(cluster, client, held_count=1) == []
+        while b"again" not in process.stderr.readline():
+            assert process.poll() is None
+        wait_until(lambda: [client.lookup(f"/data/{number}").locations for number in (1, 2)]
+                   == [[(7, 101)], [(7, 102)]], "the old owners have lost their locations")
+        process.kill()
+    assert drain_garbage(cluster, client, held_count=1) == [1]
