@@ -57,16 +57,31 @@ bool MayQueueLocations(const GarbageReplies& queues) {
          });
 }
 
-// A suspension aborts the verification, so commands in close succession would stop all delivery.
-// While any shard is suspended or does not answer, no verification can run.
+// No verification can run while a shard does not answer, or has a lasting suspension. A shard asks
+// for a pause only if it expects its own suspensions to end.
+bool CanPauseHelpReaders(const GarbageReplies& queues) {
+  const auto starved = std::ranges::find_if(queues, &pb::GarbageReply::needs_verification);
+  return starved != queues.end() && std::ranges::all_of(queues, [&](const pb::GarbageReply& queue) {
+           const auto is_ending = [&](const std::string& reason) {
+             return std::ranges::count(starved->header().suspensions(), reason) > 0;
+           };
+           return queue.error() == 0 &&
+                  std::ranges::all_of(queue.header().suspensions(), is_ending);
+         });
+}
+
+// A suspension aborts the verification, so commands that overlap or follow each other closely would
+// stop all delivery.
 void WaitForStarvedReaders(Session& session) {
   const auto can_suspend = [&] {
-    const Result<GarbageReplies> queues = PollGarbageQueues(session);
-    return IsInterrupted() || !queues.ok() ||
-           std::ranges::none_of(*queues, &pb::GarbageReply::needs_verification) ||
-           std::ranges::any_of(*queues, [](const pb::GarbageReply& queue) {
-             return queue.error() != 0 || !queue.header().suspensions().empty();
-           });
+    // The first statuses may have met a suspension that was ending on one shard after another.
+    for (int count = 0; count < 2 && !IsInterrupted(); ++count) {
+      const Result<GarbageReplies> queues = PollGarbageQueues(session);
+      if (!queues.ok() || std::ranges::none_of(*queues, &pb::GarbageReply::needs_verification))
+        return true;
+      if (CanPauseHelpReaders(*queues)) return false;
+    }
+    return true;
   };
   if (WaitUntil(can_suspend, kSilentDeliveryWait)) return;
   PrintMessage(

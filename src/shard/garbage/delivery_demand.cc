@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "shard/recovery/suspension.h"
+
 namespace ridgeway {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr Duration kMaxDeliveryTime = 10s;
 constexpr Duration kMaxProbeInterval = 2min;
 // A reader counts as stopped after twice its longest interval, and this time.
 constexpr Duration kProbeMargin = 3s;
+// A suspension counts as lasting after twice the longest one that has ended, and this time.
+constexpr Duration kSuspensionMargin = 3s;
 
 }  // namespace
 
@@ -42,6 +46,27 @@ Duration DeliveryDemand::GetStarvationTime(TimePoint now, const Position& positi
     return {};
   }
   return now - demand_->start_time;
+}
+
+void DeliveryDemand::RecordSuspensions(TimePoint now, const pb::GarbageQueueHeader& header) {
+  for (const std::string& reason : header.suspensions())
+    suspension_start_times_.try_emplace(reason, now);
+  std::erase_if(suspension_start_times_, [&](const auto& item) {
+    const auto& [reason, start_time] = item;
+    if (std::ranges::count(header.suspensions(), reason) > 0) return false;
+    if (demand_)
+      demand_->max_suspension_time = std::max(demand_->max_suspension_time, now - start_time);
+    return true;
+  });
+}
+
+bool DeliveryDemand::ExpectsResumption(TimePoint now, const pb::GarbageQueueHeader& header) const {
+  return std::ranges::all_of(header.suspensions(), [&](const std::string& reason) {
+    const auto start = suspension_start_times_.find(reason);
+    return demand_ && reason.starts_with(kRestorePrefix) &&
+           start != suspension_start_times_.end() &&
+           now - start->second <= 2 * demand_->max_suspension_time + kSuspensionMargin;
+  });
 }
 
 }  // namespace ridgeway

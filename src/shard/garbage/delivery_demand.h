@@ -1,9 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <string>
 
 #include "base/time.h"
+#include "protocol/garbage.pb.h"
 
 namespace ridgeway {
 
@@ -28,6 +31,13 @@ class DeliveryDemand {
   // intervened.
   Duration GetStarvationTime(TimePoint now, const Position& position) const;
 
+  // Called after each command that starts or ends a suspension, with the queue's new header.
+  void RecordSuspensions(TimePoint now, const pb::GarbageQueueHeader& header);
+
+  // True if each suspension of `header` probably belongs to a command that is about to end, so that
+  // the reader gets its pause if no further one starts. That of a killed command soon is too old.
+  bool ExpectsResumption(TimePoint now, const pb::GarbageQueueHeader& header) const;
+
  private:
   struct Demand {
     uint64_t end = 0;
@@ -36,11 +46,13 @@ class DeliveryDemand {
     TimePoint probe_time;
     Duration max_probe_interval{};
     std::optional<TimePoint> delivery_time;  // The first.
+    Duration max_suspension_time{};          // Of those that have ended since `start_time`.
   };
 
   bool IsOpen(TimePoint now, const Position& position) const;
 
   std::optional<Demand> demand_;
+  std::map<std::string, TimePoint> suspension_start_times_;  // By reason.
 };
 
 }  // namespace ridgeway

@@ -20,6 +20,8 @@ constexpr Duration kVoterTimeout = 250ms;
 constexpr Duration kVoterPollInterval = 1ms;
 // After this starvation of a reader, the status asks restores and imports to pause.
 constexpr Duration kMaxStarvationTime = 3s;
+// A command that waits reads the status again within this time.
+constexpr Duration kCommandPollTimeout = 1s;
 constexpr Duration kStarvationWarningTime = 1min;
 
 uint64_t GetSize(const pb::SequenceRange& range) { return range.end() - range.first(); }
@@ -114,6 +116,7 @@ void GarbageService::RunCommand(const pb::GarbageRequest& request, raft::CallCal
   }
   commands_.Run(entry, [this, needs_status = !command.has_acknowledge(),
                         respond = std::move(respond)](const pb::ShardReply& result) mutable {
+    demand_.RecordSuspensions(context_.loop.Now(), queue().header());
     pb::GarbageReply reply = needs_status && result.error() == 0
                                  ? DescribeQueue()
                                  : MakeErrorReply(result.error(), result.message());
@@ -144,7 +147,12 @@ void GarbageService::HandleConfirmedRead(const pb::GarbageRequest& request,
     *reply.mutable_locations() = queue().SaveState().freed_locations();
     return SendReply(reply, respond);
   }
-  if (!request.has_read_limit()) return SendReply(DescribeQueue(), respond);
+  if (!request.has_read_limit()) {
+    const pb::GarbageReply status = DescribeQueue();
+    if (status.needs_verification() && !queue().is_suspended() && !request.is_restricted())
+      command_wait_end_ = context_.loop.Now() + kCommandPollTimeout;
+    return SendReply(status, respond);
+  }
   if (LacksTimeBounds()) return SendReply(MakeNoTimeBoundsReply(), respond);
   if (request.read_limit() == 0) return StartProbe(std::move(respond));
 
@@ -285,7 +293,7 @@ pb::GarbageReply GarbageService::DescribeQueue() const {
     reply.set_wall_time_us(context_.node.time.GetWallTime(context_.loop.Now()) / 1us);
   }
   reply.set_is_waiting_for_voter(IsVoterOverdue());
-  reply.set_needs_verification(!queue().is_suspended() &&
+  reply.set_needs_verification(demand_.ExpectsResumption(context_.loop.Now(), queue().header()) &&
                                GetStarvationTime() >= kMaxStarvationTime);
   reply.set_stores_fences(StoresFences(context_.state));
   reply.set_applied_index(context_.group.GetAppliedIndex());

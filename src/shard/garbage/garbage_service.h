@@ -25,6 +25,9 @@ class GarbageService {
   // True if a suspension stops the delivery now, or successive ones have stopped it for a minute.
   bool IsDeliverySuspended() const;
 
+  // True if an import or a restore has just been asked to wait for a delivery.
+  bool IsCommandWaiting() const { return context_.loop.Now() < command_wait_end_; }
+
  private:
   // A deliverable end that some voter may lack.
   struct PendingEnd {
@@ -68,6 +71,7 @@ class GarbageService {
   uint64_t delivered_end_ = queue().header().deliverable_end();
   std::deque<std::pair<uint64_t, raft::CallCallback>> probes_;  // Each with the end that it awaits.
   DeliveryDemand demand_;
+  TimePoint command_wait_end_;
   Timer timer_;
   CallbackGuard guard_;
 };
