@@ -21,11 +21,6 @@ constexpr uint64_t GetChangeBufferBytes(uint64_t limit_bytes) {
   return std::clamp(limit_bytes / 128, kMaxChangeBufferBytes / 64, kMaxChangeBufferBytes);
 }
 
-// What a leader may allocate to verify the garbage queues, likewise.
-constexpr uint64_t GetVerificationBytes(uint64_t limit_bytes) {
-  return limit_bytes == 0 ? 32 << 20 : limit_bytes / 100;
-}
-
 // The bytes that may still be added to a node, or to every replica of a shard.
 struct MemoryBudget {
   static constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 56;

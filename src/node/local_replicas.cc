@@ -202,7 +202,7 @@ raft::StateMachine& LocalReplicas::CreateStateMachine(GroupId id, raft::Group& g
   ReplicaContext& context = member->context.emplace(dependencies_.replica_context);
   context.request_queue_bytes = GetRequestQueueBytes(memory_limit_bytes());
   context.change_buffer_bytes = GetChangeBufferBytes(memory_limit_bytes());
-  context.verification_bytes = GetVerificationBytes(memory_limit_bytes());
+  context.memory_limit_bytes = memory_limit_bytes();
   member->replica = std::make_unique<Replica>(id, context, group);
   runtime_.client_port.OpenQueue(id);
   return *(members_[id] = std::move(member))->replica;

@@ -19,6 +19,11 @@ constexpr double kPinnedReserveFraction = 0.01;
 // pinned pages, and those of backups and checks have a higher one.
 constexpr double kMinImageFraction = 0.01;
 constexpr double kImageCeilingFraction = 0.97;
+// Of the verifications of all leaders on a node. They may take the resident size to
+// kVerificationCeilingFraction, which leaves space for the pages that they pin.
+constexpr double kMinVerificationFraction = 0.01;
+constexpr double kMaxVerificationFraction = 0.03;
+constexpr double kVerificationCeilingFraction = 0.85;
 // One replica may exhaust the headroom of the states. This lets the others apply their deletes.
 constexpr double kMinAllowanceFraction = 0.01;
 // A catch-up adds buffers and free heap space too, which only the next measurement shows.
@@ -73,6 +78,25 @@ void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes, uint6
   }
 }
 
+void LimitVerificationMemory(const LocalReplicas& replicas, uint64_t limit_bytes,
+                             uint64_t resident_bytes) {
+  double free_bytes = kVerificationCeilingFraction * limit_bytes - resident_bytes;
+  int64_t leader_count = 0;
+  for (const auto& [id, member] : replicas.members()) {
+    if (!member->context) continue;
+    free_bytes += member->context->verification_bytes;
+    leader_count += member->group->IsLeader();
+  }
+  const double total_bytes = std::clamp(free_bytes, kMinVerificationFraction * limit_bytes,
+                                        kMaxVerificationFraction * limit_bytes);
+  for (const auto& [id, member] : replicas.members()) {
+    if (!member->context) continue;
+    // A follower may be elected before the next measurement.
+    member->context->max_verification_bytes =
+        static_cast<uint64_t>(total_bytes) / (leader_count + !member->group->IsLeader());
+  }
+}
+
 void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64_t headroom_bytes) {
   const int64_t share_count = CountMemoryShares(replicas);
   const auto min_bytes = static_cast<int64_t>(kMinAllowanceFraction * limit_bytes) / share_count;
@@ -106,6 +130,7 @@ uint64_t SumTransientBytes(const LocalReplicas& replicas) {
     total_bytes += std::max(tree.GetPinnedBytes(),
                             tree.GetHeapBytes() - std::min(tree.GetHeapBytes(), compacted_bytes));
     total_bytes += member->replica->DescribeCuts().image_bytes();
+    total_bytes += member->context->verification_bytes;
   }
   return total_bytes;
 }

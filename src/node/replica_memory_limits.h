@@ -15,6 +15,10 @@ namespace ridgeway {
 void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes, uint64_t resident_bytes,
                       int64_t unreserved_bytes);
 
+// Sets ReplicaContext::max_verification_bytes.
+void LimitVerificationMemory(const LocalReplicas& replicas, uint64_t limit_bytes,
+                             uint64_t resident_bytes);
+
 // Sets ReplicaContext::state_allowance_bytes from MemoryAccount::state_headroom_bytes.
 void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64_t headroom_bytes);
 
@@ -25,8 +29,8 @@ void LimitRouteGrowth(const LocalReplicas& replicas, uint64_t spare_bytes);
 // At least 1. The controller's replica does not count.
 int64_t CountMemoryShares(const LocalReplicas& replicas);
 
-// The images of cuts, the pages that only copies of the trees refer to, and the free space that
-// these leave behind until HeapCompactor has returned it.
+// The filters of verifications, the images of cuts, the pages that only copies of the trees refer
+// to, and the free space that these leave behind until HeapCompactor has returned it.
 uint64_t SumTransientBytes(const LocalReplicas& replicas);
 
 }  // namespace ridgeway

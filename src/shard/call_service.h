@@ -33,7 +33,7 @@ class CallService {
         writes_(writes),
         observe_rename_(std::move(observe_rename)),
         garbage_(context, read_barrier, commands),
-        verification_(context, read_barrier, commands),
+        verification_(context, read_barrier, commands, garbage_),
         quotas_(context, read_barrier, commands) {}
 
   void HandleCall(pb::ShardRequest request, raft::CallCallback respond);

@@ -35,7 +35,11 @@ struct ReplicaContext {
 
   uint64_t request_queue_bytes = kMaxRequestQueueBytes;  // See GetRequestQueueBytes.
   uint64_t change_buffer_bytes = kMaxChangeBufferBytes;  // See GetChangeBufferBytes.
-  uint64_t verification_bytes = GetVerificationBytes(0);
+  uint64_t memory_limit_bytes = 0;                       // Of the node, or 0 without one.
+
+  // What the leader may allocate for a verification of the garbage queues, and what it has.
+  uint64_t max_verification_bytes = MemoryBudget::kUnlimitedBytes;
+  mutable uint64_t verification_bytes = 0;
 
   // If the copies of the tree pin more than this, the leader logs no write, and cuts, migrations
   // and snapshot transfers end. Logged entries may pin `pinned_reserve_bytes` more, and then wait.

@@ -67,6 +67,7 @@ void LoadMonitor::TakeSample() {
             ? memory_account_.GetStateCeilingBytes() - static_cast<int64_t>(reserved_bytes)
             : INT64_MAX;
     LimitPinnedPages(replicas_, limit_bytes, used_bytes, unreserved_bytes);
+    LimitVerificationMemory(replicas_, limit_bytes, used_bytes);
     LimitStateGrowth(replicas_, limit_bytes,
                      std::min(memory_account_.state_headroom_bytes(), unreserved_bytes));
     LimitRouteGrowth(replicas_, memory_account_.GetBudget().write_bytes);

@@ -8,20 +8,8 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxJobCount = 2 * kMaxScanCutCount;  // A scan asks a follower for two pages.
-constexpr Duration kSampleInterval = 50ms;
-// The replies to a backup alone cause about this utilization of the loop.
-constexpr double kUnpacedUtilization = 0.1;
 // A page that has waited for an audit on its thread must not cause a long pause.
 constexpr Duration kMaxPause = 500ms;
-// The pauses that a replica saves up, so that a short scan needs none.
-constexpr Duration kMaxCredit = 200ms;
-
-// Is 32 times `page_duration` at a utilization of 50%.
-Duration ComputePause(Duration page_duration, double loop_utilization) {
-  const double excess = std::max(loop_utilization - kUnpacedUtilization, 0.0);
-  return std::min(std::chrono::duration_cast<Duration>(page_duration * 200 * excess * excess),
-                  kMaxPause);
-}
 
 }  // namespace
 
@@ -54,18 +42,11 @@ void ScanQueue::StartNextJob() {
 }
 
 void ScanQueue::FinishJob(TimePoint start_time) {
-  const TimePoint now = loop_.Now();
-  if (now - sample_time_ >= kSampleInterval) {
-    const Duration busy_time = loop_.GetBusyTime();
-    loop_utilization_ = ToSeconds(busy_time - std::exchange(sampled_busy_time_, busy_time)) /
-                        ToSeconds(now - std::exchange(sample_time_, now));
-  }
-  next_start_time_ = std::max(next_start_time_, now - kMaxCredit) +
-                     ComputePause(now - start_time, loop_utilization_);
+  const Duration pause = pacer_.ComputePause(loop_.Now() - start_time, kMaxPause);
   const std::shared_ptr<Job> job = std::move(jobs_.front());
   jobs_.pop_front();
-  if (next_start_time_ > now) {
-    pause_timer_.Start(next_start_time_ - now, [this] { StartNextJob(); });
+  if (pause > 0ns) {
+    pause_timer_.Start(pause, [this] { StartNextJob(); });
   } else {
     StartNextJob();
   }

@@ -6,20 +6,19 @@
 #include <memory>
 
 #include "runtime/event_loop.h"
+#include "shard/cut/scan_pacer.h"
 #include "shard/replica.h"
 #include "shard/state/tree_image.h"
 
 namespace ridgeway {
 
-// Runs one replica's pages of scans in order, off the event loop. They share caches, memory
-// bandwidth and perhaps a core with that loop, so each is followed by a pause that grows with its
-// load.
+// Runs one replica's pages of scans in order, off the event loop, with a pause after each.
 class ScanQueue {
  public:
   // Reads one page of the image's tree, in a few milliseconds, on another thread.
   using PageScanner = absl::AnyInvocable<Result<pb::CutReply>(const TreeImage&)>;
 
-  explicit ScanQueue(EventLoop& loop) : loop_(loop), pause_timer_(loop) {}
+  explicit ScanQueue(EventLoop& loop) : loop_(loop), pacer_(loop), pause_timer_(loop) {}
 
   // Fails with unavailable if the queue is full.
   void Submit(PageScanner scan_page, std::shared_ptr<const TreeImage> image, CutCallback respond);
@@ -40,11 +39,8 @@ class ScanQueue {
 
   EventLoop& loop_;
   std::deque<std::shared_ptr<Job>> jobs_;  // The first one runs, unless the timer does.
+  ScanPacer pacer_;
   Timer pause_timer_;
-  TimePoint next_start_time_;
-  TimePoint sample_time_;
-  Duration sampled_busy_time_{};
-  double loop_utilization_ = 0;
   CallbackGuard guard_;
 };
 

@@ -1,7 +1,6 @@
 #include "shard/garbage/holder_scan.h"
 
 #include "base/injected_bug.h"
-#include "protocol/garbage_messages.h"
 
 namespace ridgeway {
 namespace {
@@ -9,8 +8,8 @@ namespace {
 // In locations, each of which takes about kLocationTime. See journal/design/verified-delivery.md.
 constexpr uint64_t kEntryCost = 2;
 constexpr uint64_t kDirectoryCost = 40;
-constexpr uint64_t kPageCost = 256 << 10;
-constexpr Duration kLocationTime = 12ns;
+constexpr uint64_t kPageCost = 50 << 10;
+constexpr Duration kLocationTime = 20ns;
 
 // Bounds the reader's stack in a wide directory.
 constexpr size_t kSliceDirectoryCount = 256;
@@ -41,12 +40,16 @@ bool HolderScan::ScanPage(HolderVisitor visit) {
 
 Duration HolderScan::GetCost() const { return cost_ * kLocationTime; }
 
+void HolderScan::AddCost(size_t location_count, bool continues) {
+  cost_ += kEntryCost + location_count;
+  if (!continues) page_end_cost_ = 0;
+}
+
 void HolderScan::ScanFiles(HolderVisitor visit) {
   size_t directory_count = 0;
   // Sees each entry once, and before its name is decoded.
   const auto visit_entry = [&](const StoredEntry& entry) {
-    visit(entry.attributes.locations);
-    cost_ += kEntryCost + entry.attributes.locations.size();
+    AddCost(entry.attributes.locations.size(), visit(entry.attributes.locations, std::nullopt));
     if (!entry.attributes.is_directory()) return IsPageFull();
     cost_ += kDirectoryCost;
     ++directory_count;
@@ -68,34 +71,17 @@ void HolderScan::ScanFiles(HolderVisitor visit) {
 
 void HolderScan::ScanCandidates(HolderVisitor visit) {
   const auto visit_run = [&](uint64_t first, std::span<const Location> locations) {
-    for (size_t index = 0; index < locations.size(); ++index) {
-      if (visit(locations.subspan(index, 1))) AddHeldCandidate(first + index);
-    }
     candidate_sequence_ = first + locations.size();
-    cost_ += kEntryCost + locations.size();
+    AddCost(locations.size(), visit(locations, first));
     return !IsPageFull();
   };
   candidates_.Scan(candidate_sequence_, UINT64_MAX, tree_, visit_run);
 }
 
-void HolderScan::AddHeldCandidate(uint64_t sequence) {
-  if (held_candidates_.empty() ||
-      sequence >= held_candidates_.back().page().first() + kMaxGarbagePageSize) {
-    held_candidates_.emplace_back().mutable_page()->set_first(sequence);
-  }
-  pb::QueueCandidates& candidates = held_candidates_.back();
-  candidates.mutable_page()->set_end(sequence + 1);
-  const uint64_t offset = sequence - candidates.page().first();
-  std::string& bits = *candidates.mutable_queued_bits();
-  bits.resize(offset / 8 + 1);
-  bits.back() = static_cast<char>(bits.back() | 1 << offset % 8);
-}
-
 void HolderScan::ScanQueue(HolderVisitor visit) {
   const auto visit_run = [&](uint64_t first, std::span<const Location> locations) {
-    visit(locations);
     queue_sequence_ = first + locations.size();
-    cost_ += kEntryCost + locations.size();
+    AddCost(locations.size(), visit(locations, std::nullopt));
     return !IsPageFull();
   };
   queue_.Scan(queue_sequence_, UINT64_MAX, tree_, visit_run);

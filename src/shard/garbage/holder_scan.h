@@ -20,33 +20,29 @@ namespace ridgeway {
 // queue their locations. As holders they would leak them, so the scan starts at the partitions.
 //
 // The image pins the tree's pages, and copies only the roots and the two queues' unflushed state.
-// It is made and destroyed on the event loop, and may be read on any one thread.
+// It is made on the event loop, and may be read and destroyed on any one thread.
 class HolderScan {
  public:
-  // Returns true if a verified entry has one of the locations.
-  using HolderVisitor = absl::FunctionRef<bool(std::span<const Location>)>;
+  // Gets the sequence of the first location if they are candidates. Returning false ends the page.
+  using HolderVisitor = absl::FunctionRef<bool(std::span<const Location>,
+                                               std::optional<uint64_t> first_candidate_sequence)>;
 
   explicit HolderScan(const Namespace& name_space);
-
-  const pb::GarbageQueueHeader& queue_header() const { return queue_.header(); }
 
   // Only the queue entries from `sequence` on are holders. Called before the first page.
   void SkipQueueEntries(uint64_t sequence) { queue_sequence_ = sequence; }
 
-  // Takes a few milliseconds. Returns false after the last page.
+  // Takes about a millisecond. Returns false after the last page.
   bool ScanPage(HolderVisitor visit);
-
-  // The candidates so far for which the visitor has returned true.
-  const std::vector<pb::QueueCandidates>& held_candidates() const { return held_candidates_; }
 
   // An estimate of the CPU time of the pages so far.
   Duration GetCost() const;
 
  private:
   bool IsPageFull() const { return cost_ >= page_end_cost_; }
+  void AddCost(size_t location_count, bool continues);
   void ScanFiles(HolderVisitor visit);
   void ScanCandidates(HolderVisitor visit);
-  void AddHeldCandidate(uint64_t sequence);
   void ScanQueue(HolderVisitor visit);
 
   EntryTree tree_;
@@ -56,7 +52,6 @@ class HolderScan {
   CandidateQueue candidates_;
   uint64_t queue_sequence_ = 0;
   uint64_t candidate_sequence_ = 0;
-  std::vector<pb::QueueCandidates> held_candidates_;
   uint64_t cost_ = 0;  // In locations.
   uint64_t page_end_cost_ = 0;
 };

@@ -6,7 +6,6 @@
 #include <numeric>
 
 #include "base/coverage.h"
-#include "shard/garbage/verification_limits.h"
 #include "shard/known_shards.h"
 #include "shard/state/apply_command.h"
 
@@ -60,7 +59,8 @@ void VerificationCoordinator::AwaitVerification(Duration timeout, ShardReplyCall
 }
 
 pb::ShardReply VerificationCoordinator::MakePendingReply() const {
-  if (!failure_.ok()) return CommandResult::FromError(failure_.code(), failure_.message()).reply;
+  if (!failure_.ok() && !(round_ && round_->is_long()))
+    return CommandResult::FromError(failure_.code(), failure_.message()).reply;
   const TimePoint start_time =
       std::max(round_ ? round_start_time_ : busy_start_time_, deferral_end_);
   pb::ShardReply reply;
@@ -106,8 +106,7 @@ void VerificationCoordinator::OnPollFinished() {
     reply.mutable_verification()->set_is_suspended(is_suspended);
     return AnswerWaiters(reply, polled_waiter_end_);
   }
-  const bool is_urgent = std::ranges::any_of(
-      polls_, [](const Poll& poll) { return poll.is_short_of_memory() && poll.due_count() > 0; });
+  const bool is_urgent = std::ranges::any_of(polls_, &Poll::is_urgent);
   if (now < busy_start_time_ && !is_urgent && std::ranges::any_of(polls_, &Poll::is_busy)) {
     RIDGEWAY_COVER("overload.garbage_verification_paced");
     failure_ = {};
@@ -117,7 +116,9 @@ void VerificationCoordinator::OnPollFinished() {
   }
   round_start_time_ = now;
   round_ = std::make_unique<VerificationRound>(
-      context_, DivideLocationLimit(polls_), is_urgent ? std::nullopt : last_cut_time_,
+      context_,
+      VerificationRound::Options{DivideLocationLimit(polls_), last_cut_time_, max_pause_factor_,
+                                 is_urgent},
       std::bind_front(&VerificationCoordinator::OnRoundEnded, this));
 }
 
@@ -132,6 +133,7 @@ void VerificationCoordinator::OnRoundEnded(const VerificationRound::Summary& sum
   }
   if (summary.cut_time > 0ns) last_cut_time_ = now;
   earliest_start_time_ = now + std::min(kIntervalPerCutTime * summary.cut_time, kMaxIdleInterval);
+  AdjustPauseFactor(summary);
   if (!summary.status.ok()) return RecordFailure(summary.status);
   failure_ = {};
   retry_interval_ = {};
@@ -140,8 +142,28 @@ void VerificationCoordinator::OnRoundEnded(const VerificationRound::Summary& sum
   busy_start_time_ =
       summary.is_truncated
           ? now
-          : now + std::max(kBusyIntervalPerScanCost * summary.scan_cost, kMinBusyInterval);
+          : std::max(round_start_time_ + kBusyIntervalPerScanCost * summary.scan_cost,
+                     now + kMinBusyInterval);
   AnswerWaiters({}, next_waiter_id_);
+}
+
+// Paced scans must neither let the backlog grow, nor be so long that a fault aborts each one.
+void VerificationCoordinator::AdjustPauseFactor(const VerificationRound::Summary& summary) {
+  if (!summary.status.ok()) {
+    if (summary.is_long) max_pause_factor_ /= 2;
+    return;
+  }
+  if (!summary.is_truncated) {
+    full_round_due_count_.reset();
+    max_pause_factor_ = std::min(2 * max_pause_factor_ + 1, kMaxPauseFactor);
+    return;
+  }
+  uint64_t due_count = 0;
+  for (const pb::VerificationReply& poll : polls_) due_count += poll.due_count();
+  if (due_count >= std::exchange(full_round_due_count_, due_count).value_or(UINT64_MAX)) {
+    RIDGEWAY_COVER("overload.garbage_backlog_shortens_pauses");
+    max_pause_factor_ /= 2;
+  }
 }
 
 // The waiters stay for the next attempt, since most causes last only for a moment.

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "shard/garbage/verification_limits.h"
 #include "shard/garbage/verification_round.h"
 
 namespace ridgeway {
@@ -33,6 +34,7 @@ class VerificationCoordinator {
   void OnPollReply(ShardId shard, const pb::ShardReply& reply);
   void OnPollFinished();
   void OnRoundEnded(const VerificationRound::Summary& summary);
+  void AdjustPauseFactor(const VerificationRound::Summary& summary);
   void RecordFailure(const Status& status);
   pb::ShardReply MakePendingReply() const;
   // Answers the waiters below `end_id`, and polls again for the others.
@@ -53,6 +55,9 @@ class VerificationCoordinator {
   TimePoint deferral_end_;  // See VerificationRound::Summary.
   TimePoint earliest_start_time_;
   TimePoint busy_start_time_;  // The earliest one while a shard is busy.
+  uint32_t max_pause_factor_ = kMaxPauseFactor;
+  // The due entries before the last round, if that was full.
+  std::optional<uint64_t> full_round_due_count_;
   Duration retry_interval_{};
   Status failure_;  // Of the last poll or round.
 };

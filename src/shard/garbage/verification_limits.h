@@ -12,12 +12,16 @@ namespace ridgeway {
 inline constexpr Duration kVerificationCallTimeout = 2s;
 inline constexpr Duration kScanReplyInterval = 1s;
 
-inline constexpr uint64_t kMaxVerifiedCount = 1 << 20;
+inline constexpr uint64_t kMaxVerifiedCount = 32 << 20;
 
-// The number of locations, of all shards together, for which a leader on `node` has memory.
-inline uint64_t GetMaxVerifiedCount(const ReplicaContext& node) {
-  return std::clamp<uint64_t>(node.verification_bytes / LocationMatcher::kBytesPerLocation,
-                              kMaxGarbagePageSize, kMaxVerifiedCount);
+// A scan then takes 3% of a core. See pb::VerificationRequest::Scan.
+inline constexpr uint32_t kMaxPauseFactor = 32;
+
+// What a leader on `node` may allocate for its scan.
+inline uint64_t GetMaxMatcherBytes(const ReplicaContext& node) {
+  return std::clamp(node.max_verification_bytes,
+                    kMaxGarbagePageSize * LocationMatcher::kBytesPerLocation,
+                    kMaxVerifiedCount * LocationMatcher::kBytesPerLocation);
 }
 
 }  // namespace ridgeway

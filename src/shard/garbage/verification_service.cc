@@ -13,8 +13,11 @@ namespace {
 constexpr Duration kImageTimeout = 4s;
 constexpr Duration kMinSampleInterval = 100ms;
 constexpr double kBusyUtilization = 0.1;
-// In units of ReplicaContext::verification_bytes. The trash is purged at 1.
-constexpr uint64_t kMinSpareMemoryFactor = 4;
+// Of the memory limit. The trash is purged at 1%.
+constexpr double kMinSpareMemoryFraction = 0.04;
+// Each search for the start of a page decodes a record, so a long range has few of them.
+constexpr int kSearchedPageCount = 16;
+constexpr int kPageSearchInterval = 128;
 
 pb::ShardReply MakeFailure(ErrorCode code, std::string_view message) {
   return CommandResult::FromError(code, message).reply;
@@ -52,7 +55,7 @@ void VerificationService::HandleRequest(const pb::VerificationRequest& request,
 }
 
 void VerificationService::PinImage(uint64_t cut_id) {
-  scan_ = std::make_unique<VerificationScan>(context_, commands_, cut_id);
+  scan_ = std::make_unique<VerificationScan>(context_, commands_, pacer_, cut_id);
   PostponeExpiry();
 }
 
@@ -64,6 +67,15 @@ pb::SequenceRange VerificationService::FindPage(uint64_t first, uint64_t end) co
   return FindQueuePage(queue(), context_.state.name_space.tree(), first, end);
 }
 
+bool VerificationService::IsUrgent() const {
+  const ReplicaContext& node = context_.node;
+  const bool is_short_of_memory =
+      node.space_level != SpaceLevel::kAllWrites ||
+      node.memory_budget.growth_bytes < kMinSpareMemoryFraction * node.memory_limit_bytes;
+  return (is_short_of_memory || garbage_.IsCommandWaiting()) &&
+         FindPage(queue().header().verified_end(), ComputeDueEnd(context_)).end() != 0;
+}
+
 pb::ShardReply VerificationService::AnswerPoll() {
   if (const TimePoint now = context_.loop.Now(); now - sample_time_ >= kMinSampleInterval) {
     const Duration busy_time = context_.loop.GetBusyTime();
@@ -72,7 +84,6 @@ pb::ShardReply VerificationService::AnswerPoll() {
     const uint64_t write_count = context_.metrics.write_count;
     has_recent_writes_ = std::exchange(sampled_write_count_, write_count) != write_count;
   }
-  const ReplicaContext& node = context_.node;
   const uint64_t due_end = ComputeDueEnd(context_);
   const pb::SequenceRange page = FindPage(queue().header().verified_end(), due_end);
   pb::ShardReply reply;
@@ -80,11 +91,10 @@ pb::ShardReply VerificationService::AnswerPoll() {
   status.set_is_suspended(queue().is_suspended());
   if (page.end() != 0)
     status.set_due_count(std::min(due_end - page.first(), queue().header().location_count()));
-  status.set_max_location_count(GetMaxVerifiedCount(node));
+  status.set_max_location_count(GetMaxMatcherBytes(context_.node) /
+                                LocationMatcher::kBytesPerLocation);
   status.set_is_busy(loop_utilization_ >= kBusyUtilization);
-  status.set_is_short_of_memory(node.space_level != SpaceLevel::kAllWrites ||
-                                node.memory_budget.growth_bytes <
-                                    kMinSpareMemoryFactor * node.verification_bytes);
+  status.set_is_urgent(IsUrgent());
   return reply;
 }
 
@@ -115,13 +125,19 @@ void VerificationService::ListPages(const pb::VerificationRequest::Begin& reques
                                  ? due_end
                                  : request.max_location_count();
   auto& pages = *reply.mutable_begun()->mutable_pages();
-  for (pb::SequenceRange page = FindPage(queue().header().verified_end(), due_end); page.end() != 0;
-       page = FindPage(page.end(), due_end)) {
+  for (uint64_t first = queue().header().verified_end(); first < due_end;) {
+    pb::SequenceRange page;
+    page.set_first(first);
+    page.set_end(std::min(due_end, first + kMaxGarbagePageSize));
+    if (pages.size() < kSearchedPageCount || pages.size() % kPageSearchInterval == 0)
+      page = FindPage(first, due_end);
+    if (page.end() == 0) return;
     if (remaining_count == 0 || static_cast<uint32_t>(pages.size()) == request.max_page_count())
       return reply.set_is_truncated(true);
     page.set_end(std::min(page.end(), page.first() + remaining_count));
     remaining_count -= page.end() - page.first();
-    *pages.Add() = page;
+    first = page.end();
+    *pages.Add() = std::move(page);
   }
 }
 
@@ -145,25 +161,29 @@ void VerificationService::Scan(const pb::VerificationRequest::Scan& request,
   if (!scan_ || scan_->cut_id() != request.cut_id())
     return respond(MakeFailure(ErrorCode::kUnavailable, "its leader does not hold the cut"));
   // The id shows that the cut has followed the begin, and no reset or other verification.
-  if (index >= request.shards_size() || scan_->verification_id() != request.shards(index).id())
+  if (request.shards().empty() ? !scan_->is_started()
+                               : index >= request.shards_size() ||
+                                     scan_->verification_id() != request.shards(index).id()) {
     return respond(MakeFailure(ErrorCode::kVersionMismatch, "the cut has followed a reset"));
+  }
+  // The finish would fail, perhaps minutes later.
+  if (scan_->verification_id() != queue().header().verification_id())
+    return respond(MakeFailure(ErrorCode::kVersionMismatch, "a shard has reset the verification"));
   PostponeExpiry();
-  scan_->AwaitResult(request, std::move(respond));
+  scan_->AwaitResult(request, [this, respond = std::move(respond)](pb::ShardReply reply) mutable {
+    reply.mutable_verification()->set_is_urgent(IsUrgent());
+    respond(reply);
+  });
 }
 
-// A page fails if an earlier one has, so the last reply stands for all.
-void VerificationService::Finish(const pb::VerificationRequest::Finish& request,
+void VerificationService::Finish(const pb::FinishVerification& request,
                                  ShardReplyCallback respond) {
-  if (request.pages().empty()) return respond({});
   const auto delay_us = static_cast<int64_t>(queue().header().settings().delay_s() * 1'000'000);
   pb::ShardCommand command;
   command.mutable_garbage()->set_release_time_us(
       context_.node.time.GetIssueTimeUs(context_.loop.Now()) - delay_us);
-  for (int index = 0; index < request.pages_size(); ++index) {
-    *command.mutable_garbage()->mutable_finish_verification() = request.pages(index);
-    commands_.Run(command,
-                  index + 1 == request.pages_size() ? std::exchange(respond, nullptr) : nullptr);
-  }
+  *command.mutable_garbage()->mutable_finish_verification() = request;
+  commands_.Run(command, std::move(respond));
 }
 
 }  // namespace ridgeway

@@ -18,9 +18,9 @@ class GarbageVerificationTest : public GarbageScenarioTest {
  protected:
   void Delete(const std::string& path) { EXPECT_EQ(test_.Wait(test_.StartDelete(path)), kOk); }
 
-  void SetSuspension(bool is_suspended) {
+  void SetSuspension(bool is_suspended, const std::string& reason = "test") {
     pb::GarbageCommand command;
-    is_suspended ? command.set_suspend("test") : command.set_resume("test");
+    is_suspended ? command.set_suspend(reason) : command.set_resume(reason);
     RunCommand(command);
   }
 
@@ -266,6 +266,34 @@ TEST_F(GarbageVerificationTest, SuspensionsInShortSuccessionStopNoDelivery) {
   test_.simulator().RunFor(10s);  // The reads end.
 }
 
+// Each command starts before the previous one has ended.
+TEST_F(GarbageVerificationTest, OverlappingSuspensionsStopNoDelivery) {
+  ReleaseObjects("/a", {1});
+  std::optional<std::string> running_reason;
+  for (int count = 0; count < 40 && delivered_.empty(); ++count) {
+    std::optional<std::string> reason;
+    if (!IsPauseRequested()) SetSuspension(true, reason.emplace(fmt::format("restore-{}", count)));
+    if (running_reason) SetSuspension(false, *running_reason);
+    running_reason = reason;
+    test_.Wait(StartRead());
+    test_.simulator().RunFor(500ms);
+  }
+  EXPECT_THAT(delivered_, ElementsAre(1));
+}
+
+// A pause of the later commands would not help the reader.
+TEST_F(GarbageVerificationTest, SuspensionOfAKilledCommandAsksForNoPause) {
+  ReleaseObjects("/a", {1});
+  SetSuspension(true, "restore-killed");
+  for (int count = 0; count < 20; ++count) {
+    SetSuspension(true, "restore-short");
+    test_.Wait(StartRead());
+    test_.simulator().RunFor(500ms);
+    SetSuspension(false, "restore-short");
+  }
+  EXPECT_FALSE(IsPauseRequested());
+}
+
 TEST_F(GarbageVerificationTest, StarvedReaderIsReportedUntilItStopsPolling) {
   ReleaseObjects("/a", {1});
   SetSuspension(true);
@@ -283,8 +311,8 @@ TEST_F(GarbageVerificationTest, StarvedReaderIsReportedUntilItStopsPolling) {
   EXPECT_FALSE(IsReportedAsSuspended(2));
 }
 
-// A known issue: a holder that loses a location as a kept one does not queue it again. An
-// import repairs that at its end, unless it is killed.
+// A known issue: a holder that loses a location as a kept one does not queue it again. So an
+// import keeps no location once a verification may have dropped its entry.
 TEST_F(GarbageVerificationTest, KeptLocationWhoseNewOwnerIsGoneDoesNotLeak) {
   Create("/b/old", {1});
   ReleaseObjects("/a", {1});

@@ -1,12 +1,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <map>
-#include <random>
-
 #include "namespace/shared_files.h"
+#include "protocol/garbage_messages.h"
 #include "shard/garbage/holder_scan.h"
-#include "shard/garbage/location_matcher.h"
+#include "shard/garbage/verification_job.h"
 #include "shard/state/apply_command.h"
 
 namespace ridgeway {
@@ -15,36 +13,6 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 using Objects = std::vector<uint64_t>;
-
-// Objects repeat within a page, across pages and across servers.
-TEST(LocationMatcherTest, MarksExactlyTheEntriesOfHeldLocations) {
-  constexpr size_t kPageCount = 3;
-  std::mt19937_64 random(1);
-  const auto generate_location = [&] {
-    return Location{static_cast<uint32_t>(random() % 2), random() % 20'000 << 40};
-  };
-  LocationMatcher matcher(kPageCount, 0);
-  std::map<std::pair<size_t, uint64_t>, Location> entries;
-  for (size_t page_index = 0; page_index < kPageCount; ++page_index) {
-    for (uint64_t offset = 0; offset < 16384; offset += 1 + random() % 3)
-      matcher.AddEntry(page_index, offset, entries[{page_index, offset}] = generate_location());
-  }
-  matcher.BuildIndex();
-  std::set<std::pair<uint32_t, uint64_t>> held;
-  for (int count = 0; count < 20'000; ++count) {
-    const Location location = generate_location();
-    held.emplace(location.server, location.object);
-    matcher.MarkHeld({&location, 1});
-  }
-  std::vector<std::string> expected_bits(kPageCount);
-  for (const auto& [position, location] : entries) {
-    if (!held.contains({location.server, location.object})) continue;
-    std::string& bits = expected_bits[position.first];
-    bits.resize(position.second / 8 + 1);
-    bits.back() = static_cast<char>(bits.back() | 1 << position.second % 8);
-  }
-  EXPECT_EQ(matcher.held_bits(), expected_bits);
-}
 
 class VerificationStateTest : public testing::Test {
  protected:
@@ -95,9 +63,9 @@ class VerificationStateTest : public testing::Test {
     HolderScan scan(state_.name_space);
     scan.SkipQueueEntries(first_sequence);
     Objects objects;
-    const auto add_objects = [&](std::span<const Location> locations) {
+    const auto add_objects = [&](std::span<const Location> locations, std::optional<uint64_t>) {
       for (const Location& location : locations) objects.push_back(location.object);
-      return false;
+      return true;
     };
     while (scan.ScanPage(add_objects)) {
       if (page_count != nullptr) ++*page_count;
@@ -171,15 +139,22 @@ TEST_F(VerificationStateTest, HeldCandidatesMoveToTheQueueUnlessOneIsGone) {
   MarkShared(shared);
   for (uint64_t object = 0; object < 40'000; ++object) shared.locations.push_back({7, object});
   store().QueueLocations(shared, {});
-  HolderScan scan(state_.name_space);
-  while (scan.ScanPage([](auto locations) { return locations[0].object % 10'000 == 9; })) {
+  VerificationJob job(state_.name_space);
+  job.Configure(/*first_holder_sequence=*/0, /*page_count=*/1, /*location_count=*/4, 1 << 20);
+  VerificationJob::Chunk chunk;
+  AppendLocations({{{7, 9}, {7, 10'009}, {7, 20'009}, {7, 30'009}}}, chunk.locations);
+  chunk.ranges.emplace_back().set_end(4);
+  while (!job.is_finished()) {
+    if (job.needs_entries()) job.AddChunk(chunk);
+    job.RunStep(/*ends_pass=*/true);
   }
-  ASSERT_EQ(scan.held_candidates().size(), 2);
+  EXPECT_THAT(job.held_bits(), ElementsAre("\x0f"));
+  ASSERT_EQ(job.held_candidates().size(), 2);
   store().RemoveCandidatesFrom(30'000);
   pb::GarbageCommand command;
-  *command.mutable_queue_candidates() = scan.held_candidates()[0];
+  *command.mutable_queue_candidates() = job.held_candidates()[0];
   EXPECT_EQ(Apply(command), ErrorCode::kOk);
-  *command.mutable_queue_candidates() = scan.held_candidates()[1];
+  *command.mutable_queue_candidates() = job.held_candidates()[1];
   EXPECT_EQ(Apply(command), ErrorCode::kVersionMismatch);
   EXPECT_EQ(store().candidate_queue().location_count(), 30'000 - 3);
   store().RemoveCandidatesFrom(0);
