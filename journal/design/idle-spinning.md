@@ -33,3 +33,19 @@ A standalone program pinned a spinning thread and a waking one of another sessio
 | Also has a slice of 100 µs | 0.00% | 0.1 to 0.2 | 0.00% | 0.1 to 0.6 | 17 to 31 |
 
 The short slice without the yield was worse than nothing: in a series with a third of that work, 0.3% of the wake-ups were late instead of 0.06%. No test covers the yield, since its effect needs a quiet core.
+
+## The spinning thread took 4% from a saturated loop
+
+In a run at full size, a generator that was a second late still had only 94.5% of its core. It waited for the core for 4.5%, and its spinning thread ran for 5.2%.
+
+The kernel gives starved normal threads 50 ms in each second, ahead of real-time ones. We had guarded against that by ending the spin in `EndWait`. But each iteration called `BeginWait`, even one that would not sleep. That woke the
+spinning thread, which preempted the loop, so that it never reached `EndWait`, and spun for its full millisecond. Until the 50 ms were used up, the loop ran one iteration for each millisecond, just when it had a backlog.
+
+`BeginWait` now precedes only a real wait, and the spinning ends 40 µs after that wait's timeout. One saturated generator, which switched the variant every 2 s:
+
+| | CPU time | Waiting for the core | Lookups/s |
+| --- | --- | --- | --- |
+| Before | 96% | 4% | 57,800 |
+| After | 99% | 1% | 59,700 |
+
+A loop's iteration without a wait also saves the wake-up of that thread.

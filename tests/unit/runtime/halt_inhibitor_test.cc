@@ -11,7 +11,7 @@ TimePoint ReadClock() { return std::chrono::steady_clock::now(); }
 bool WaitWithInhibitor(HaltInhibitor& inhibitor) {
   const Duration initial_cpu_time = HaltInhibitor::GetTotalCpuTime();
   for (const TimePoint end = ReadClock() + 60s; ReadClock() < end;) {
-    inhibitor.BeginWait(ReadClock());
+    inhibitor.BeginWait(ReadClock(), 1s);
     std::this_thread::sleep_for(200us);
     if (HaltInhibitor::GetTotalCpuTime() > initial_cpu_time) return true;
   }
@@ -30,6 +30,18 @@ TEST(HaltInhibitorTest, SpinsOnlyDuringShortWaits) {
     std::this_thread::sleep_for(200ms);
     EXPECT_LT(HaltInhibitor::GetTotalCpuTime() - cpu_time, 100ms);
   }
+}
+
+// The kernel may run the spinning thread ahead of a saturated real-time loop, which then cannot
+// call EndWait.
+TEST(HaltInhibitorTest, DoesNotSpinAfterTheTimeoutOfAWait) {
+  const Duration initial_cpu_time = HaltInhibitor::GetTotalCpuTime();
+  HaltInhibitor inhibitor;
+  for (int repetition = 0; repetition < 500; ++repetition) {
+    inhibitor.BeginWait(ReadClock() - 200us, 50us);
+    std::this_thread::sleep_for(200us);
+  }
+  EXPECT_EQ(HaltInhibitor::GetTotalCpuTime(), initial_cpu_time);
 }
 
 }  // namespace

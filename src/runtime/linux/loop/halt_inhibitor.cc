@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <cmath>
 #include <ctime>
 #include <utility>
@@ -12,6 +13,8 @@ namespace ridgeway {
 namespace {
 
 constexpr Duration kMaxSpinTime = 1ms;
+// Covers the usual delay of a timer's interrupt.
+constexpr Duration kTimerMargin = 40us;
 
 std::atomic<Duration::rep> total_cpu_time_ns = 0;
 
@@ -45,8 +48,9 @@ HaltInhibitor::~HaltInhibitor() {
   thread_.join();
 }
 
-void HaltInhibitor::BeginWait(TimePoint now) {
-  spin_end_time_.store(now + kMaxSpinTime, std::memory_order_relaxed);
+void HaltInhibitor::BeginWait(TimePoint now, Duration timeout) {
+  spin_end_time_.store(now + std::min(timeout + kTimerMargin, kMaxSpinTime),
+                       std::memory_order_relaxed);
   if (state_ != State::kBlocked) return;
   state_ = State::kRunning;
   state_.notify_one();

@@ -20,11 +20,12 @@ class HaltInhibitor {
   HaltInhibitor& operator=(const HaltInhibitor&) = delete;
   ~HaltInhibitor();
 
-  // Spins from `now` until EndWait, but for at most a millisecond. Call it only under load.
-  void BeginWait(TimePoint now);
+  // Spins from `now` until EndWait, but for at most a millisecond, and not long beyond `timeout`.
+  // The kernel lets a starved thread preempt real-time ones for up to 50 ms, and the caller then
+  // resumes only when the spinning ends. Call it only under load, and only directly before a wait.
+  void BeginWait(TimePoint now, Duration timeout);
 
-  // The kernel lets a starved thread preempt real-time ones for up to 50 ms, so the spinning thread
-  // must block if it gets the core after this call.
+  // The spinning thread blocks if it gets the core after this call.
   void EndWait() { spin_end_time_.store(TimePoint(), std::memory_order_relaxed); }
 
   // The CPU time of all inhibitors of this process, which is no load. Thread-safe.
