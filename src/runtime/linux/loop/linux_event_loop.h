@@ -112,6 +112,12 @@ class LinuxEventLoop : public EventLoop {
   virtual Status Watch(int descriptor, uint32_t events, Watcher* watcher) = 0;
   virtual void Unwatch(int descriptor) = 0;
 
+  // For a descriptor that is watched for EPOLLIN, and gets input only in reply to its output. Call
+  // AwaitInput with each output. After IgnoreInput, a batching loop may withhold its events until
+  // the next AwaitInput. See DirectPoller.
+  virtual void AwaitInput(int descriptor) = 0;
+  virtual void IgnoreInput(int descriptor) = 0;
+
   // Calls `flusher` once, at the end of this iteration.
   virtual void RequestFlush(Flusher* flusher) = 0;
   virtual void CancelFlush(Flusher* flusher) = 0;
