@@ -174,6 +174,31 @@ def test_descriptor_does_not_reach_the_replacement_of_its_directory(
     assert client.lookup(f"{directory}/run/file") == entry
 
 
+@pytest.mark.xfail(strict=True, reason="a lookup does not say that it starts at a working directory")
+def test_working_directory_does_not_read_its_replacement(create_mount, client, directory):
+    mount = create_mount("--directory-ttl", 600)
+    (mount / "run").mkdir()
+    with open_descriptor(mount / "run", os.O_PATH) as descriptor:  # The mount sees no `open`.
+        client.rename(f"{directory}/run", f"{directory}/former")
+        client.mkdir(f"{directory}/run")
+        client.create(f"{directory}/run/file")
+        assert not os.access("file", os.F_OK, dir_fd=descriptor)
+
+
+def test_create_of_a_series_does_not_reach_the_replacement_of_its_directory(create_mount, client,
+                                                                            directory):
+    mount = create_mount("--directory-ttl", 600)
+    (mount / "run").mkdir()
+    with open_descriptor(mount / "run", os.O_PATH) as descriptor:
+        os.mkdir("first", dir_fd=descriptor)
+        assert not os.access("second", os.F_OK, dir_fd=descriptor)
+        client.rename(f"{directory}/run", f"{directory}/former")
+        client.mkdir(f"{directory}/run")
+        with expect_errno(errno.ESTALE):
+            os.mkdir("second", dir_fd=descriptor)
+    assert not list(client.list(f"{directory}/run"))
+
+
 def test_descriptor_works_again_once_its_tree_is_back(mount, client, directory):
     (mount / "job/run").mkdir(parents=True)
     (mount / "job/run/file").touch()
