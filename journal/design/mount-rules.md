@@ -62,9 +62,18 @@ are not stored. The price is that a long-lived reader keeps refused bytes visibl
 | --- | --- |
 | Repair | The draft takes the new base, and finds the objects that hold its kept bytes, or copies them |
 | Asynchronous `O_DSYNC` | The write publishes before its reply. To clear `FUSE_CAP_ASYNC_DIO` would also have serialized all asynchronous reads |
-| `umount` | The daemon publishes afterwards. Only `fuseblk` can delay the call itself |
-| `sync`, `syncfs` | **Open.** Linux 7.3 passes them only to virtiofs and `fuseblk`. A flag for other servers, `FUSE_HAS_SYNCFS`, is in protocol 7.47, and was not tried |
-| A killed writer that is not in `/proc` | **Open.** Its `FLUSH` looks like a `close`. It is probably followed by `INTERRUPT`, but so is a `close` during any handled signal, and to discard that would lose data |
+| `umount` | The daemon publishes afterwards. Only `fuseblk` can delay the call itself. `munmap` waits for its writes, but they look like any write-back, and a publication for each would copy the file each time |
+| `sync`, `syncfs` | **Open.** Linux 7.3 passes them only to virtiofs and `fuseblk`, which needs root and a block device. `FUSE_HAS_SYNCFS` (bit 43) is the fix for root's mounts, but this kernel's `INIT` (7.46) does not offer it, so no code for it could be tested |
+| A killed writer that is not in `/proc` | **Open.** Its `FLUSH` looks like a `close`, and the only other sign is an `INTERRUPT`. See below |
+
+A minimal FUSE server held each `FLUSH` for 2 ms, and counted those that got an `INTERRUPT`. So that sign misses crashes, and would discard a fifth of the files of a program under a profiler.
+
+| The writer | `FLUSH` with `INTERRUPT` |
+| --- | --- |
+| Exits normally | 0 of 20 |
+| Gets `SIGKILL`; `SIGTERM` | 20 of 20; 20 of 20 |
+| Calls `abort`; gets `SIGSEGV` | 0 of 20; 0 of 20 |
+| Calls `close`, and handles a timer of 100 Hz | 64 of 300 |
 
 ## 4. An append is one unit
 
@@ -86,6 +95,10 @@ A directory's inode stands for its id, and all callers share its refresh. The se
 A lookup does so only while the directory is open, and in the same round trip. From a working directory, it can therefore read a replacement for one TTL. The verification gives up after 0.5 s, so that an ancestor's
 shard blocks nothing. A condition on the parent's id in the servers would close both gaps, and save the round trip.
 
+**Built and reverted:** to verify the parent in each lookup that finds an unknown child, in the same round trip and for at most 20 ms. A working directory then no longer read its replacement. The additional lookup costs a `stat` 6 to 18% in
+latency. But a lookup does not say whether its call began at a path, and it can only fail. Linux does not repeat a `mkdir` whose last lookup gets `ESTALE`, so `mkdir run/a` failed after `run` had been replaced. Beside 170 replacements a second,
+9% of the calls of `stat` and `open` by path got `ESTALE`, against none. `test_working_directory_does_not_read_its_replacement` is expected to fail.
+
 A stale directory is looked up again before a call fails. The first version did not do so for ancestors, and a tester's job stayed stale after `trash restore`.
 
 A create that loses a race opens the winner's file, if the mode certainly allows it. To reply only after the create would have divided the rate of creates in one directory by 3.5.
@@ -95,9 +108,12 @@ A create that loses a race opens the winner's file, if the mode certainly allows
 A publication has its own time. **Wrong guess:** that a time which moves at `close` only makes git refresh its index. A tester's `git rebase` failed. So a time that `fstat` has reported stays, if it is under a second old.
 A backup that starts within that second can miss such a file.
 
-A rename, a `chmod` or `cp -p` still changes no time. As a stand-in for a stored change time, each of 1M files with a mode and an owner got 9 more bytes of attributes. A node then grew by 58 and 63 bytes
+As a stand-in for a change time in each entry, each of 1M files with a mode and an owner got 9 more bytes of attributes. A node then grew by 58 and 63 bytes
 for each file, against 43 and 44 (two runs each): a third more memory. A field only for renamed entries would cost less, but training data is usually renamed or copied into place. Clients of 0.3.0 also reject an unknown
-attribute flag. So none is stored.
+attribute flag. So entries have none.
+
+But GNU tar saves each name that is new to it, so only a file that takes a known name needs one. An overwritten file already has the attribute `ridgeway.generation`, which gets the time, in 17 more bytes. A rename onto a file sets that attribute
+with one more write, if the source is over a second old. A first `rsync -a` or `cp -p`, and a save through a temporary file, cost nothing more. Still missed are an old file that takes the name of a removed one, a `chmod`, and other clients' renames.
 
 ### `access` in a sealed tree
 
@@ -108,6 +124,7 @@ attribute flag. So none is stored.
 | Check all modes in the daemon | The kernel would check none for a cached directory, which opens `--allow-other` mounts. Requests lack the caller's groups and capabilities. The early reply to a create needs the kernel's check |
 | Clear the write bits | Root ignores them, and `cp -a` copies them |
 | An unmapped owner, which the kernel never lets anybody write | `stat` would be wrong, and the error `EACCES` |
+| An immutable inode | `FUSE_ATTR_IMMUTABLE` was found only in proposed patches, and the error would be `EPERM` |
 | Never cache sealed entries, and read the caller's system call from `/proc` | It would slow down the datasets, which are read most |
 
 ## Cost
@@ -132,6 +149,17 @@ attribute flag. So none is stored.
 | One process: removals | 400 to 670 | 370 to 460 |
 
 The changes of one process lose a quarter to a third to the lookup of their directory. The gap on ext4 was not explained; there the new mount always ran second, and on tmpfs first.
+
+Two of those lookups now share a round trip. The kernel looks a name up in the system call that creates it, so that lookup starts the verification if the directory has had a create in the last 0.1 s. An `open` for writing sends it with its probe.
+The table has the median latency in µs of 400 calls of one process, in three alternating runs on a busy host, with data and store on tmpfs.
+
+| | 0.3.0 | Before | Now |
+| --- | --- | --- | --- |
+| Create and close | 662, 782, 739 | 1,020, 1,033, 1,358 | 717, 768, 720 |
+| `open` for writing and close | 640, 703, 733 | 1,095, 1,156, 1,131 | 642, 816, 843 |
+
+A removal keeps its round trip, since it must see the version before the verification. Renames were not changed. Locks stay at about 11,000 pairs a second, against 550,000: a pair is two requests of 45 µs, and the kernel can keep
+locks only for all inodes of a mount or for none.
 
 ## The model test
 
