@@ -81,8 +81,7 @@ void EntryTree::PrefetchLeaves(std::span<EntryLookup* const> lookups) const {
   const PageTree::LeafBatch leaves = pages_.SeekMany(lookups);
   leaves[0]->PrefetchContents();  // Nothing else hides the wait for the size of the first leaf.
   for (size_t index = 0; index < lookups.size(); ++index) {
-    // The heap reads the header of the next block to resize a leaf.
-    PrefetchBytes(leaves[index], leaves[index]->size_bytes + 2 * kCacheLineBytes);
+    PrefetchBytes(leaves[index], leaves[index]->size_bytes);
   }
 }
 

@@ -40,13 +40,6 @@ struct PageHeap::Block {
     return is_last ? nullptr : reinterpret_cast<Block*>(end);
   }
 
-  // Includes the lines of a free successor.
-  size_t CountAvailableLines() {
-    const Block* successor = GetSuccessor();
-    const bool is_free = successor != nullptr && successor->state == State::kFree;
-    return line_count + (is_free ? successor->line_count : 0);
-  }
-
   uint16_t line_count;
   uint16_t free_predecessor_line_count;  // 0 unless the adjacent lower block is free.
   State state : 8;
@@ -74,6 +67,9 @@ void* PageHeap::Allocate(size_t page_bytes) {
     block = new (operator new(block_bytes))
         Block{.line_count = static_cast<uint16_t>(line_count), .state = Block::State::kMalloc};
     malloc_bytes_ += block_bytes;
+  } else if (BlockCache& cache = block_caches_[line_count]; cache.count > 0) {
+    block = cache.blocks[--cache.count];
+    cached_line_count_ -= line_count;
   } else {
     block = AllocateFromArena(line_count);
   }
@@ -81,7 +77,11 @@ void* PageHeap::Allocate(size_t page_bytes) {
 }
 
 void PageHeap::Free(void* page) {
-  Block* block = GetBlock(page);
+  FlushBlockCaches();
+  FreeBlock(GetBlock(page));
+}
+
+void PageHeap::FreeBlock(Block* block) {
   if (block->state == Block::State::kMalloc) {
     malloc_bytes_ -= block->line_count * kCacheLineBytes;
     operator delete(block);
@@ -90,24 +90,27 @@ void PageHeap::Free(void* page) {
   }
 }
 
-bool PageHeap::CanResize(void* page, size_t page_bytes) const {
+void PageHeap::Recycle(void* page) {
   Block* block = GetBlock(page);
-  return block->state != Block::State::kMalloc && !IsEvacuating(block->arena_index) &&
-         GetBlockBytes(page_bytes) / kCacheLineBytes <= block->CountAvailableLines();
+  if (block->state == Block::State::kMalloc || IsEvacuating(block->arena_index))
+    return FreeBlock(block);
+  BlockCache& cache = block_caches_[block->line_count];
+  if (cache.count == cache.blocks.size()) return FreeToArena(block);
+  cache.blocks[cache.count++] = block;
+  cached_line_count_ += block->line_count;
 }
 
-void PageHeap::Resize(void* page, size_t page_bytes) {
-  Block* block = GetBlock(page);
-  const size_t available_count = block->CountAvailableLines();
-  if (available_count > block->line_count) UnlinkFreeBlock(block->GetSuccessor());
-  arenas_[block->arena_index].allocated_line_count -= block->line_count;
-  allocated_line_count_ -= block->line_count;
-  block->line_count = available_count;
-  AllocateLines(block, GetBlockBytes(page_bytes) / kCacheLineBytes);
+void PageHeap::FlushBlockCaches() {
+  if (cached_line_count_ == 0) return;
+  for (BlockCache& cache : block_caches_) {
+    while (cache.count > 0) FreeToArena(cache.blocks[--cache.count]);
+  }
+  cached_line_count_ = 0;
 }
 
 void* PageHeap::FindPageToEvacuate() {
   if (evacuation_cursor_ == nullptr) {
+    FlushBlockCaches();
     const std::optional<size_t> arena_index = ChooseArenaToEvacuate();
     if (!arena_index) return nullptr;
     evacuation_cursor_ = reinterpret_cast<Block*>(arenas_[*arena_index].address);
@@ -144,12 +147,6 @@ PageHeap::Block* PageHeap::AllocateFromArena(size_t line_count) {
   if (nonempty_list_mask_ >> line_count == 0) AddArena();
   Block* block = free_lists_[line_count + std::countr_zero(nonempty_list_mask_ >> line_count)];
   UnlinkFreeBlock(block);
-  AllocateLines(block, line_count);
-  return block;
-}
-
-// Allocates the first `line_count` lines of `block`, which is in no list, and frees the rest.
-void PageHeap::AllocateLines(Block* block, size_t line_count) {
   if (block->line_count > line_count) {
     LinkFreeBlock(block->GetLineAddress(line_count), block->line_count - line_count,
                   block->arena_index);
@@ -160,6 +157,7 @@ void PageHeap::AllocateLines(Block* block, size_t line_count) {
   block->state = Block::State::kAllocated;
   arenas_[block->arena_index].allocated_line_count += line_count;
   allocated_line_count_ += line_count;
+  return block;
 }
 
 void PageHeap::FreeToArena(Block* block) {

@@ -40,14 +40,15 @@ class PageHeap {
   void* Allocate(size_t page_bytes);
   void Free(void* page);
 
-  // Changes the size of `page` without moving it. Requires CanResize.
-  void Resize(void* page, size_t page_bytes);
-  bool CanResize(void* page, size_t page_bytes) const;
+  // Like Free, for a page that a copy has just replaced. The next allocation of its size may get
+  // its block, which is still in the CPU cache. The free lists would cost both calls several
+  // dependent cache misses. Free and FindPageToEvacuate return such blocks to their arenas.
+  void Recycle(void* page);
 
   size_t GetArenaCount() const { return arena_count_; }
   size_t GetMallocBytes() const { return malloc_bytes_; }
   size_t GetAllocatedBytes() const {
-    return malloc_bytes_ + allocated_line_count_ * kCacheLineBytes;
+    return malloc_bytes_ + (allocated_line_count_ - cached_line_count_) * kCacheLineBytes;
   }
 
   // Returns a page that the caller should copy to a new allocation and free, or null if the heap is
@@ -62,13 +63,21 @@ class PageHeap {
     size_t allocated_line_count = 0;
   };
 
+  // A stack of recycled blocks of one size, which count as allocated in their arenas. Leaves enter
+  // and leave a size at random, so one allocation in `blocks.size() + 1` finds it empty.
+  struct BlockCache {
+    size_t count = 0;
+    std::array<Block*, 7> blocks{};
+  };
+
   // List N holds the free blocks of N cache lines. The last list also holds all larger ones.
   static constexpr size_t kFreeListCount = 64;
 
   static Block* GetBlock(void* page);
   bool IsEvacuating(size_t arena_index) const;
+  void FreeBlock(Block* block);
+  void FlushBlockCaches();
   Block* AllocateFromArena(size_t line_count);
-  void AllocateLines(Block* block, size_t line_count);
   void FreeToArena(Block* block);
   void AddArena();
   void RemoveArena(size_t arena_index);
@@ -78,6 +87,8 @@ class PageHeap {
 
   uint64_t nonempty_list_mask_ = 0;
   std::array<Block*, kFreeListCount> free_lists_{};
+  std::array<BlockCache, kFreeListCount> block_caches_;  // Indexed by the line count.
+  size_t cached_line_count_ = 0;
   size_t malloc_bytes_ = 0;
   std::vector<Arena> arenas_;
   size_t arena_count_ = 0;

@@ -220,7 +220,7 @@ void PageTree::RelocatePage(Page* page) {
   PageHeap& heap = heaps_->GetHeap(height_ - depth);
   void* copy = heap.Allocate(page->size_bytes + kRecordPaddingBytes);
   link = static_cast<Page*>(std::memcpy(copy, page, page->size_bytes));
-  heap.Free(page);
+  heap.Recycle(page);
 }
 
 Leaf* PageTree::CreateLeaf(const LeafBuilder& builder) {
@@ -278,28 +278,21 @@ void PageTree::UnsharePath(Cursor& cursor) {
 
 void PageTree::SpliceLeaf(Page*& link, size_t begin, size_t end, const LeafBuilder& builder) {
   auto& source = static_cast<Leaf&>(*link);
-  if (!source.IsShared() && SpliceInPlace(source, begin, end, builder)) return;
-  auto* leaf = new (AllocatePage(builder.GetSplicedBytes(source, begin, end), 0)) Leaf;
+  const bool is_shared = source.IsShared();
+  const size_t size_bytes = builder.GetSplicedBytes(source, begin, end);
+  const size_t source_block_bytes = GetAllocatedBytes(source.size_bytes);
+  const size_t source_entry_count = source.CountEntries();
+  const bool keeps_block = !is_shared && GetAllocatedBytes(size_bytes) == source_block_bytes;
+  Leaf* leaf = keeps_block ? &source : new (AllocatePage(size_bytes, 0)) Leaf;
   builder.SpliceLeaf(source, begin, end, *leaf);
+  link = leaf;
   entry_count_ += leaf->CountEntries();
-  DetachPage(std::exchange(link, leaf), 0);
-}
-
-// Returns false if the block of `leaf` cannot have the new size.
-bool PageTree::SpliceInPlace(Leaf& leaf, size_t begin, size_t end, const LeafBuilder& builder) {
-  const size_t page_bytes = builder.GetSplicedBytes(leaf, begin, end) + kRecordPaddingBytes;
-  const size_t old_bytes = GetAllocatedBytes(leaf.size_bytes);
-  const size_t new_bytes = PageHeap::GetBlockBytes(page_bytes);
+  if (is_shared) return DetachPage(&source, 0);
+  entry_count_ -= source_entry_count;
+  if (keeps_block) return;
+  memory_bytes_ -= source_block_bytes;
   const auto lock = LockHeaps(heaps_);
-  PageHeap& heap = heaps_->leaves;
-  if (new_bytes != old_bytes && !heap.CanResize(&leaf, page_bytes)) return false;
-  if (new_bytes > old_bytes) heap.Resize(&leaf, page_bytes);
-  entry_count_ -= leaf.CountEntries();
-  builder.SpliceLeaf(leaf, begin, end, leaf);
-  entry_count_ += leaf.CountEntries();
-  if (new_bytes < old_bytes) heap.Resize(&leaf, page_bytes);
-  memory_bytes_ = memory_bytes_ - old_bytes + new_bytes;
-  return true;
+  heaps_->leaves.Recycle(&source);
 }
 
 void PageTree::InsertLeafAfter(const Cursor& cursor, const EntryKey& first_key, Leaf* leaf) {

@@ -100,7 +100,6 @@ class PageTree {
   InnerPage* UnshareInnerPage(Page*& link, size_t height);
   void UnsharePath(Cursor& cursor);
   void SpliceLeaf(Page*& link, size_t begin, size_t end, const LeafBuilder& builder);
-  bool SpliceInPlace(Leaf& leaf, size_t begin, size_t end, const LeafBuilder& builder);
 
   // The slots from `middle` on become a new leaf. Requires a record before `middle`.
   void SplitLeafAt(Cursor& cursor, size_t middle);
