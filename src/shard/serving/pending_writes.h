@@ -9,6 +9,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/frame.h"
 #include "runtime/client_port.h"
 #include "shard/coordination/probe_results.h"
@@ -60,6 +61,7 @@ class PendingWrites {
       if (free_records_.empty()) free_records_.push_back(&records_.emplace_back());
       position->second = free_records_.back();
       free_records_.pop_back();
+      if (!free_records_.empty()) PrefetchBytes(free_records_.back(), sizeof(PendingWrite));
       position->second->key = position->first;
       position->second->is_in_use = true;
       timely_writes_.push_back(*position->second);
@@ -72,7 +74,11 @@ class PendingWrites {
     return timely_writes_.empty() ? nullptr : &timely_writes_.front();
   }
 
+  // Starts to load the part of the index that Remove reads for `write`.
+  void PrefetchIndex(const PendingWrite& write) const { index_.prefetch(write.key); }
+
   void Remove(PendingWrite& write) {
+    ShrinkIndexIfSparse();
     index_.erase(write.key);
     write.is_in_use = false;
     write.unlink();
@@ -89,10 +95,20 @@ class PendingWrites {
   }
 
  private:
+  // An index that a burst has enlarged would cost each later write two cache misses.
+  void ShrinkIndexIfSparse() {
+    peak_count_ = std::max(peak_count_, index_.size());
+    if (++removal_count_ < index_.capacity()) return;
+    if (peak_count_ < index_.capacity() / 8) index_.rehash(0);
+    removal_count_ = peak_count_ = 0;
+  }
+
   std::deque<PendingWrite> records_;
   boost::intrusive::list<PendingWrite, boost::intrusive::constant_time_size<false>> timely_writes_;
   std::vector<PendingWrite*> free_records_;
   absl::flat_hash_map<PendingWrite::Key, PendingWrite*> index_;
+  size_t removal_count_ = 0;  // Since the index was last considered for shrinking.
+  size_t peak_count_ = 0;     // Of the writes in the index, in the same period.
 };
 
 }  // namespace ridgeway

@@ -146,6 +146,7 @@ class WriteService {
   Duration socket_delay_{};  // Of the last frame.
   std::string compressed_batch_;
   std::string batch_;
+  size_t batch_write_count_ = 0;
   WriteBatchHeader batch_header_;
   boost::circular_buffer<PendingWrite*> proposed_;
   size_t bulk_bytes_ = 0;  // Of the bulk writes in `proposed_`. `window_` counts the others.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/prefetch.h"
 #include "namespace/operations/write_executor.h"
 
 namespace ridgeway {
@@ -33,6 +34,12 @@ class ClientRecords {
   RetryRecord Put(const RetryRecord& record);
 
   void EraseBelow(uint64_t sequence);
+
+  // Starts to load the newest record. A client that once had two keeps its arrays on the heap.
+  void PrefetchNewestRecord() const {
+    PrefetchLine(slots_.data() + slots_.size() - !slots_.empty());
+    PrefetchLine(data_.data() + data_.size() - !data_.empty());
+  }
 
  private:
   struct Slot {

@@ -83,11 +83,13 @@ void RetryTable::PrefetchSlot(const ClientId& client) const {
   if (bucket != nullptr) bucket->prefetch({client.high, client.low});
 }
 
-void RetryTable::PrefetchClient(const ClientId& client) const {
+const RetryTable::Client* RetryTable::PrefetchClient(const ClientId& client) const {
   const auto& bucket = buckets_[client.low % kBucketCount];
-  if (bucket == nullptr) return;
+  if (bucket == nullptr) return nullptr;
   const auto found = bucket->find({client.high, client.low});
-  if (found != bucket->end()) PrefetchBytes(&found->second, sizeof(Client));
+  if (found == bucket->end()) return nullptr;
+  PrefetchBytes(&found->second, sizeof(Client));
+  return &found->second;
 }
 
 bool RetryTable::IsUnseen(const WriteId& id) const {

@@ -44,10 +44,11 @@ class RetryTable {
   // Frees the records of `id` below `lowest_sequence`.
   void ReleaseRecords(const ClientId& id, uint64_t lowest_sequence);
 
-  // Start to load what Observe reads for `client`. Each reads what the previous one loads.
+  // Start to load what Observe reads for `client`. Each reads what the previous one loads. The
+  // result of the last is null for an unknown client, and valid until the table changes.
   void PrefetchBucket(const ClientId& client) const;
   void PrefetchSlot(const ClientId& client) const;
-  void PrefetchClient(const ClientId& client) const;
+  const Client* PrefetchClient(const ClientId& client) const;
 
   // Returns true if a write without a record may have had one that was freed.
   bool IsExpired(const Client& client, const WriteId& id) const {

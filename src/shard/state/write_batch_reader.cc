@@ -33,7 +33,7 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
                                                                      const WriteBatchHeader& header,
                                                                      const ShardState& state) {
   size_t count = 0;
-  while (count < kGroupSize && !reader.empty()) {
+  for (size_t path_count = 0; path_count < kMaxPathCount && !reader.empty();) {
     Write& write = writes_[count++];
     write.encoded = reader.remaining();
     if (!DecodeRequest(reader, write.request) ||
@@ -41,6 +41,7 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
       return {};
     }
     write.encoded.remove_suffix(reader.remaining().size());
+    path_count += write.request.operation == Operation::kRename ? 2 : 1;
     state.retries.PrefetchBucket(write.request.write_id.client);
     write.destination =
         header.has_destinations ? PreparedDestination::Decode(reader) : PreparedDestination();
@@ -60,11 +61,12 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
 void WriteBatchReader::PrepareWrites(std::span<Write> writes, const ShardState& state) {
   const Namespace& name_space = state.name_space;
   Batch<EntrySlot*> slots;
-  for (size_t index = 0; index < writes.size(); ++index) {
-    const Request& request = writes[index].request;
-    AddSlot(name_space, request.path, writes[index].slot, slots);
-    if (request.operation == Operation::kRename) {
-      AddSlot(name_space, request.destination, destination_slots_[index], slots);
+  size_t rename_count = 0;
+  for (Write& write : writes) {
+    AddSlot(name_space, write.request.path, write.slot, slots);
+    // The destination of the last write may exceed kMaxPathCount, and is then not prefetched.
+    if (write.request.operation == Operation::kRename && slots.size() < kMaxPathCount) {
+      AddSlot(name_space, write.request.destination, destination_slots_[rename_count++], slots);
     }
   }
   // The writes of one client's batch have no cache misses to overlap.
@@ -74,12 +76,19 @@ void WriteBatchReader::PrepareWrites(std::span<Write> writes, const ShardState& 
   for (const Write& write : writes) state.retries.PrefetchSlot(write.request.write_id.client);
   name_space.ResolveParents({slots.data(), slots.size()});
 
+  Batch<const RetryTable::Client*> clients;
+  for (const Write& write : writes) {
+    if (const auto* client = state.retries.PrefetchClient(write.request.write_id.client)) {
+      clients.push_back(client);
+    }
+  }
+
   Batch<EntryLookup*> lookups;
   for (EntrySlot* slot : slots) {
     if (slot->parent.found()) lookups.push_back(slot);
   }
   name_space.tree().PrefetchLeaves({lookups.data(), lookups.size()});
-  for (const Write& write : writes) state.retries.PrefetchClient(write.request.write_id.client);
+  for (const RetryTable::Client* client : clients) client->records.PrefetchNewestRecord();
 }
 
 }  // namespace ridgeway

@@ -30,13 +30,13 @@ class WriteBatchReader {
                                    const ShardState& state);
 
  private:
-  // A rename has two paths.
-  static constexpr size_t kGroupSize = EntryTree::kMaxBatchSize / 2;
+  // Of the paths of a group. A rename has two.
+  static constexpr size_t kMaxPathCount = EntryTree::kMaxBatchSize;
 
   void PrepareWrites(std::span<Write> writes, const ShardState& state);
 
-  std::array<Write, kGroupSize> writes_;
-  std::array<EntrySlot, kGroupSize> destination_slots_;  // Only for the prefetch.
+  std::array<Write, kMaxPathCount> writes_;
+  std::array<EntrySlot, kMaxPathCount / 2> destination_slots_;  // Only for the prefetch.
 };
 
 }  // namespace ridgeway
