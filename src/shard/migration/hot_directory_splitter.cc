@@ -74,7 +74,8 @@ void HotDirectorySplitter::ScheduleNextSample() {
 
 void HotDirectorySplitter::SampleWrite(std::string_view path, TimePoint arrival, bool is_batched) {
   const double hot_rate = hints_.hot_directories().hot_writes_per_second();
-  if (hot_rate <= 0) return;
+  // Resolving a cold directory takes several cache misses, and its one sample shows no burst.
+  if (hot_rate <= 0 || !sampled_directories_.AddKey(GetParentPath(path))) return;
   const Namespace& name_space = context_.state.name_space;
   const RouteKey key = GetEntryRouteKey(name_space.hash_seed(), path);
   const Resolution resolution = name_space.Resolve(key);

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "shard/load/repetition_filter.h"
 #include "shard/load/write_burst_detector.h"
 #include "shard/migration/fragment_handover.h"
 
@@ -66,6 +67,7 @@ class HotDirectorySplitter {
   uint64_t frames_until_sample_ = 1;
   uint64_t incoming_rename_count_ = 0;
   Request request_;
+  RepetitionFilter sampled_directories_;
   WriteBurstDetector detector_;
   // By path. An entry stays for a while after a failure, and is null if there was no plan.
   std::map<std::string, std::unique_ptr<FragmentHandover>, std::less<>> handovers_;
