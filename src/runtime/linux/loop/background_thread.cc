@@ -38,8 +38,8 @@ std::thread StartThread(const char* name, Task body, bool inherits_affinity) {
   }
 }
 
-// A real-time log thread preempts a loop wherever it runs. On the core of its own loop, waking it
-// needs no interprocessor interrupt and no migration.
+// A real-time log thread preempts a loop wherever it runs, so it stays on the core of the thread
+// that starts it.
 BackgroundThread::BackgroundThread(LinuxEventLoop& loop, BackgroundExecutor executor)
     : loop_(loop),
       thread_(StartThread(
