@@ -1,27 +1,30 @@
-# A node measures the queue of its link (not merged)
+# A node measures the queue of its link
 
-After a burst on limited links, a queue stands in the network, where no node measures it. Fixed timeouts fail reads and depose leaders, and the retries keep
-the links full. `KnownIssueClusterStaysCollapsedAfterABurst` shows it.
-
-The design below was built and measured, but **is not in the product**. With it, `PlanIsStableWhileTheLoadLastsAndEndsAfterIt` published three plans where it
-allows two, and the cause was not traced in time. The probes shift the simulator's random numbers, and cost a little CPU time. The other scenarios, the
-simulated cluster's tests, Raft's tests and the fixed fault seeds passed.
-
-A prototype on real processes had shown that timeouts must follow
-the delay, and that nodes must state a send interval for their links. It failed with queues of 0.01 s, ignored losses, took a longer route for
-congestion forever, and fed the time that `DetectPossibleRollback` uses for safety.
+**Found by** a model as tester. After a burst of 5 s on limited links, the goodput stayed at 3 to 16% and shards had no lasting leader. The queue stands in the network,
+where no node measured it. Fixed timeouts failed reads and deposed leaders, and the retries kept the links full.
 
 ## Design
 
-`LinkMonitor` sends health probes, which 0.3.0 answers too, and only while its node serves 1,000 requests/s. `LinkCongestion` takes the least of six
-round trips, each less its peer's minimum. Lost probes count only beside a standing delay. The interval is at most 20 times the delay above 50 ms, unless
-the queue overflows, because a transfer over TCP keeps a queue that clients cannot shorten. After 10 s of delay without overflow, the minimums are measured again.
+`LinkMonitor` probes the node's peers, once in 25 client frames and at most every 10 ms. `LinkCongestion` takes the least of six round trips, each less its peer's minimum.
+Lost probes count only beside a standing delay, and not for 500 ms after a probe has found the queue empty. Four things follow from that one signal:
 
-Raft gets one duration, which lengthens the timeouts of elections, of the leader's quorum check, and of reads. `DetectPossibleRollback` and `quorum_time` are unchanged.
+- Replies state a send interval. It is at most 20 times the delay above 50 ms unless the queue overflows, because a transfer over TCP keeps a queue that clients cannot shorten.
+- Raft's timeouts for a leader, a quorum and a read grow, on the node and on its peers, to which each probe states the delay. `DetectPossibleRollback` and `quorum_time` do not use it, and no answer depends on it.
+- Read rounds and appends are paced as on a network with that round trip, and a repeated round has no second copy over TCP.
+- Lost health probes are no fault of the node, unless its link alone stays congested for 10 s. They never triple its datagrams.
+
+After 10 s of delay without overflow, the minimums are measured again, since the route may have become longer.
+
+| Option for when to probe | Verdict |
+| --- | --- |
+| From 1,000 served requests a second | The first version. A slow link collapsed below that, and a collapse serves nothing |
+| Only after a missed ping of `DatagramMonitor` | Free, but by calculation too late: a queue of 0.1 s drops heartbeats 150 ms into a burst. It also has no minimum to compare with |
+| Always | An idle cluster would pay, and every simulated seed would change |
+| By received frames | Chosen. The first probes leave after 25 frames, before a burst has built a queue |
 
 ## Measurements
 
-The simulator: 6 nodes with links of 1 MB/s, 1,000 clients, 17,000 requests/s, three times that for 5 s, and 15 s more. One run each.
+The simulator: 6 nodes with links of 1 MB/s, 1,000 clients, 17,000 requests/s, three times that for 5 s, and 15 s more. One run each, with the first version.
 
 | Queue | Version | Growth of terms | Failed calls | Of those, started 10 s or more after the burst | Attempts a call |
 | --- | --- | --- | --- | --- | --- |
@@ -37,24 +40,25 @@ The simulator: 6 nodes with links of 1 MB/s, 1,000 clients, 17,000 requests/s, t
 | | **Both** | 0 | 20,208 | 0 | 1.5 |
 | | Both, and heartbeats as three datagrams | 0 | 170,262 | 11,799 | 1.7 |
 
-The timeouts end the collapse. The interval drains the backlog: 14 s after the burst, the p99 was 0.5 s with it and 2.6 s without. Reusing `MarkLinkLossy`
-for heartbeats was a wrong guess, and made everything worse.
+The timeouts end the collapse, and the interval drains the backlog. Reusing `MarkLinkLossy` for heartbeats was a wrong guess.
 
-| Other runs, with both | Result |
-| --- | --- |
-| Twice the rate for 40 s, queue of 0.1 s | All served, with no failure and no election |
-| 5,000 clients, with which the base rate already fills the links; 0.5 s and 0.01 s | 0 and 1 elections, and 0 and 4 late failures. The p99 was still 2 and 5 s at the end |
-| Only one link limited, 0.1 s | No failure. The terms grew by 3, and by 2 before. The p99 reached 2.4 s for some seconds, against a lasting 0.7 s before |
-| Links of 0.3 MB/s, with 830 requests/s on each node | Collapsed as before: no node counts as busy |
+Counting the bytes by kind then showed that **Raft's read rounds took half of each link,** whatever the clients did. The gain of pacing them, by itself:
 
-On real processes, with four nodes, links of 36 Mbit/s and a burst of 5 s, the goodput returned to 100% with no late failure: for 320 clients and a queue
-of 0.5 s, and for 10,000 clients at 85% load and one of 0.1 s. That is one run each, of a build during which a header was edited.
+| Case | Failed calls | Goodput in the burst | Growth of terms |
+| --- | --- | --- | --- |
+| 10,000 clients, 11,000/s, 0.1 s | 3,117 to 94 | 14,600 to 18,200/s | 1 to 0 |
+| 1,000 clients, 14,000/s, 0.01 s | 6,522 to 2,468 | 27,300 to 29,900/s | 4 to 0 |
+
+Ten seconds into a congestion, a node used to call its lost probes a local fault and send each Raft datagram three times. Ending that, together with the copies over TCP, took a link of 0.3 MB/s from 2,123 failed calls to 54.
+
+## The plan that blocked the first version
+
+`PlanIsStableWhileTheLoadLastsAndEndsAfterIt` published three plans in place of two. The probes were not the cause: it failed with 4 of 20 seeds without them, and 2 of 20 with them. A renewal that met a queue of 5 ms
+took the leader's reads away, and another plan returned them 10 ms later. A renewal now needs a queue of 20 ms for that, and 40 of 40 runs pass.
 
 ## Costs
 
-- The election timeout grows by up to 4 s, and that falls by 0.5 s a second. It delays the replacement of a killed leader too.
-- The interval falls by 0.15 s a second, so calls stay slow for up to 13 s after a burst.
-- By reading: on a network that loses a tenth of the round trips and also varies by over 3 ms, a busy node states intervals of up to 2 s without need.
-- With four or more voters, `DetectPossibleRollback` still deposes a leader after 480 ms without a quorum.
-
-[congested-links.patch](congested-links.patch) has the code. It conflicts with the expected failure in `congested_link_test.cc`, which it replaces.
+- A busy node sends and answers 100 probes a second.
+- In a congestion the election timeout grows by up to 4 s, and that falls by 0.5 s a second. It delays the replacement of a killed leader too.
+- The interval falls by 0.15 s a second, so calls can stay slow for up to 13 s after a burst.
+- A link that loses a tenth of its packets and always delays them by over 3 ms looks like a full queue. Its node hands over after 10 s in place of 2 s.

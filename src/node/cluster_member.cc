@@ -193,6 +193,7 @@ void ClusterMember::HandleClientFrame(GroupId destination, const ClientOrigin& o
                        "this node has no cluster map yet");
   }
   reporter_.client_versions().ObserveFrame(origin);
+  link_monitor_.CountClientFrame();
   if (Replica* replica = replicas_.FindReplica(destination)) {
     if (write_forwarder_.TryForwardFrame(destination, origin, frame)) return;
     hot_reads_.ObserveFrame(destination, frame, arrival);
@@ -221,6 +222,8 @@ void ClusterMember::OnMessage(PeerChannel channel, NodeId sender, const Address&
       return write_forwarder_.HandleReplies(body);
     case PeerChannel::kDatagramMonitor:
       return datagram_monitor_.HandleMessage(sender, body);
+    case PeerChannel::kLinkMonitor:
+      return link_monitor_.HandleMessage(sender, body);
     case PeerChannel::kLineage:
       return fork_detector_.HandleMessage(body);
     case PeerChannel::kCallRequest:

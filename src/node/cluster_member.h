@@ -11,6 +11,7 @@
 #include "node/control/route_service.h"
 #include "node/duplicate_detector.h"
 #include "node/health/health_monitor.h"
+#include "node/health/link_monitor.h"
 #include "node/local_replicas.h"
 #include "node/read_relay/hot_reads.h"
 #include "node/reporting/load_monitor.h"
@@ -141,7 +142,10 @@ class ClusterMember final : private PeerMessenger::Handler {
   bool is_stopping_ = false;
   ConnectionWarmer warmer_{runtime_.loop, messenger_, copy_.map(),
                            options_.max_warm_connection_count};
+  LinkMonitor link_monitor_{{runtime_.loop, messenger_, copy_.map(), replicas_,
+                             std::bind_front(&ClusterMember::GetReplicaPeers, this)}};
   HealthMonitor health_monitor_{{runtime_.loop, messenger_, copy_.map(), replicas_, monitor_,
+                                 link_monitor_,
                                  std::bind_front(&ClusterMember::GetReplicaPeers, this)}};
   DatagramMonitor datagram_monitor_{runtime_.loop, messenger_,
                                     std::bind_front(&ClusterMember::GetReplicaPeers, this),

@@ -154,6 +154,11 @@ class Host {
   // many packets, TCP stalls for seconds.
   virtual void MarkLinkLossy(NodeId peer, Duration duration) = 0;
 
+  // Sets the queue delay of the network link of `node`, which may be the local one. A group's
+  // timeouts for leaders, quorums and reads grow with that of its voters. No answer depends on
+  // them.
+  virtual void SetLinkDelay(NodeId node, Duration delay) = 0;
+
   // For a graceful stop: hands over every leadership and never campaigns again. Runs `done`, never
   // inside this call, once this node leads no group that has another voter, or after `timeout`.
   virtual void HandOverLeadership(Duration timeout, Task done) = 0;

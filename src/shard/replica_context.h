@@ -33,6 +33,8 @@ struct ReplicaContext {
   bool delays_growth = false;  // The level is kNoGrowth only for now. See MemoryBudget.
   uint64_t max_retry_bytes = UINT64_MAX;
 
+  Duration link_send_interval{};  // For all clients of the node. See LinkCongestion.
+
   uint64_t request_queue_bytes = kMaxRequestQueueBytes;  // See GetRequestQueueBytes.
   uint64_t change_buffer_bytes = kMaxChangeBufferBytes;  // See GetChangeBufferBytes.
   uint64_t memory_limit_bytes = 0;                       // Of the node, or 0 without one.

@@ -103,8 +103,12 @@ void HealthMonitor::UpdateWitnesses() {
 
 void HealthMonitor::ProbeWitnesses() {
   const pb::HealthProbe probe = CreateProbe(++sequence_);
+  // The node's own clients may have filled its link, and they would follow its leaderships.
+  const bool is_congested = dependencies_.link_monitor.IsCongestedByLoad();
   for (auto& [id, witness] : witnesses_) {
-    if (witness.probe_count >= kTimeoutSampleCount) {
+    if (is_congested) {
+      witness.loss_score = {};
+    } else if (witness.probe_count >= kTimeoutSampleCount) {
       // The best of several witnesses rises more slowly than their mean, so a loss counts for more.
       const bool is_lost = witness.unanswered_probes[kTimeoutSampleCount - 1];
       witness.loss_score.AddSample(is_lost, is_lost ? kSampleInterval * 3 / 2 : kSampleInterval);
@@ -197,8 +201,9 @@ pb::HealthProbe HealthMonitor::CreateProbe(uint64_t sequence) const {
   probe.set_has_recent_fault(dependencies_.loop.Now() < io_fault_expiry_);
   probe.set_is_short_of_cpu(dependencies_.loop.Now() < cpu_shortage_expiry_);
   probe.set_has_just_started(dependencies_.loop.Now() < start_time_ + kStartPeriod);
-  // Copies of datagrams would make a general congestion worse.
-  probe.set_loses_packets(is_fault_local_ && fault_ == pb::NODE_FAULT_PACKET_LOSS);
+  // Copies of datagrams would make a congestion worse.
+  probe.set_loses_packets(is_fault_local_ && fault_ == pb::NODE_FAULT_PACKET_LOSS &&
+                          !dependencies_.link_monitor.IsCongested());
   return probe;
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/health/fault_score.h"
+#include "node/health/link_monitor.h"
 #include "node/local_replicas.h"
 #include "node/reporting/load_monitor.h"
 #include "node/rpc/peer_messenger.h"
@@ -29,6 +30,7 @@ class HealthMonitor {
     const ClusterMap& map;
     LocalReplicas& replicas;
     LoadMonitor& load_monitor;  // Gets the result.
+    const LinkMonitor& link_monitor;
     std::function<std::vector<NodeId>()> get_replica_peers;
   };
 

@@ -19,6 +19,7 @@ enum class PeerChannel : uint8_t {
   kForwardedWrites = 10,  // For these two, see WriteForwarder.
   kForwardedReplies = 11,
   kLineage = 12,  // A pb::LineageMessage.
+  kLinkMonitor = 13,
 };
 
 inline constexpr uint32_t kJoinTokenFeatureVersion = 6;

@@ -271,7 +271,9 @@ Duration Election::GetLeaderTimeout() const {
 bool Election::HasLiveLeader() const {
   return state_.role == Role::kLeader ||
          (leader_contact_time_ != TimePoint{} &&
-          state_.environment.Now() < leader_contact_time_ + GetLeaderTimeout() * 2 / 3);
+          state_.environment.Now() <
+              leader_contact_time_ +
+                  (GetLeaderTimeout() + state_.GetCongestionAllowance()) * 2 / 3);
 }
 
 bool Election::IsUpToDate(LogPosition position) const {

@@ -13,7 +13,9 @@ class Election {
   explicit Election(ReplicaState& state);
 
   // The time at which Advance has work. Does not apply to a leader.
-  TimePoint GetDeadline() const { return std::max(deadline_, state_.conditions.suspicion_time); }
+  TimePoint GetDeadline() const {
+    return std::max(deadline_ + state_.GetCongestionAllowance(), state_.conditions.suspicion_time);
+  }
   void Advance();
 
   // Follows `leader`, which has sent a message of the current term.

@@ -143,7 +143,8 @@ bool Leader::Tick() {
   const TimePoint now = state_.environment.Now();
   if (DetectPossibleRollback(now)) return false;
   const bool may_suspect = now >= state_.conditions.suspicion_time;
-  const TimePoint unresponsive_since = now - state_.options.election_timeout;
+  const TimePoint unresponsive_since =
+      now - state_.options.election_timeout - state_.GetCongestionAllowance();
   current_threshold_index_ = std::exchange(tick_commit_index_, state_.commit_index);
   if (period_start_time_ <= unresponsive_since && state_.commit_index >= term_start_.index) {
     period_start_time_ = now;
@@ -192,7 +193,7 @@ TimePoint Leader::GetQuorumTime(TimePoint now) {
 // no spare voter, they probably cannot, and an election would need the same slow follower.
 bool Leader::HasRecentQuorum(TimePoint now) {
   const TimePoint quorum_time = GetQuorumTime(now);
-  const Duration timeout = state_.options.election_timeout;
+  const Duration timeout = state_.options.election_timeout + state_.GetCongestionAllowance();
   if (quorum_time >= now - timeout) return true;
   const bool can_others_elect = HasQuorum(state_.GetMembership(), [&](NodeId voter) {
     return voter != state_.self &&

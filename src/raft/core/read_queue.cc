@@ -48,7 +48,8 @@ std::optional<ReadTicket> ReadQueue::TakeFailed(bool can_serve_reads) {
   // A removed replica gets no confirmation from the other followers, so its clients must not wait.
   const bool is_member = IsMember(state_.log.GetLatestMembership().membership, state_.self);
   ReadTicket ticket = can_serve_reads && is_member ? 0 : issued_ticket_;
-  if (const TimePoint now = state_.environment.Now(); now >= expiry_time_) {
+  if (const TimePoint now = state_.environment.Now();
+      now >= expiry_time_ + 2 * state_.conditions.network_delay) {
     ticket = std::max(ticket, std::exchange(expiring_ticket_, issued_ticket_));
     expiry_time_ = now + state_.options.read_timeout;
   }

@@ -39,7 +39,8 @@ struct Conditions {
   bool is_append_batch_open = false;   // More proposals may join, so small appends wait.
   // Until this time no peer counts as unresponsive, since the local event loop itself was delayed.
   TimePoint suspicion_time;
-  Duration round_trip{};  // Of the node's last read rounds. 0 if it has confirmed no read.
+  Duration round_trip{};     // Of the node's last read rounds. 0 if it has confirmed no read.
+  Duration network_delay{};  // The highest of this node and the voters. See Host::SetLinkDelay.
 };
 
 // The last message of a peer with another history.
@@ -67,6 +68,8 @@ class ReplicaState {
   bool CanReplicateLog() const;
   bool CanCampaign() const { return IsVoter() && CanReplicateLog(); }
   size_t GetApplyBacklogBytes() const;
+  // Added to the timeouts for a leader and for a quorum, but not to that which detects a rollback.
+  Duration GetCongestionAllowance() const { return 4 * conditions.network_delay; }
   bool IsBehindInApply() const {
     return GetApplyBacklogBytes() > options.max_candidate_backlog_bytes;
   }

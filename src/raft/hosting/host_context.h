@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "raft/host.h"
 #include "raft/hosting/outbox.h"
 #include "raft/hosting/rollback_detector.h"
@@ -58,6 +60,8 @@ class HostContext {
   bool is_disk_slow = false;  // A recent sync took half of Options::disk_stall_timeout.
   TimePoint suspicion_time;   // See Conditions.
   Duration round_trip{};      // See Conditions.
+
+  absl::flat_hash_map<NodeId, Duration> link_delays;  // See Host::SetLinkDelay. None is 0.
 };
 
 }  // namespace ridgeway::raft

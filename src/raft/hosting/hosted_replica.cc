@@ -264,6 +264,14 @@ void HostedReplica::UpdateConditions() {
   conditions.is_disk_slow = GetHost().is_disk_slow;
   conditions.suspicion_time = GetHost().suspicion_time;
   conditions.round_trip = GetHost().round_trip;
+  conditions.network_delay = {};
+  if (GetHost().link_delays.empty()) [[likely]]
+    return;
+  for (const auto& [node, delay] : GetHost().link_delays) {
+    if (node == GetHost().node || ContainsNode(GetState().GetVoters(), node)) {
+      conditions.network_delay = std::max(conditions.network_delay, delay);
+    }
+  }
 }
 
 bool HostedReplica::CanApply() const {

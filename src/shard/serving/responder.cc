@@ -10,6 +10,23 @@
 #include "shard/state/redirect.h"
 
 namespace ridgeway {
+namespace {
+
+// The link is shared, so this limits every sender. It loses replies, which the interval must
+// outlast.
+void ApplyLinkSendInterval(Duration interval, Operation operation, Reply& reply) {
+  constexpr Duration kMaxExtraLifetime = 3s;
+  if (interval <= reply.send_interval_us * 1us || reply.disposition == Disposition::kNotOwner ||
+      (operation != Operation::kLookup && !IsWrite(operation))) {
+    return;
+  }
+  reply.keeps_send_interval = false;
+  reply.send_interval_us = static_cast<uint32_t>(interval / 1us);
+  reply.send_interval_lifetime_ms =
+      static_cast<uint32_t>((2 * interval + std::min(10 * interval, kMaxExtraLifetime)) / 1ms);
+}
+
+}  // namespace
 
 std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& request,
                                     Disposition disposition, const Partition* partition) {
@@ -61,6 +78,7 @@ bool Responder::RecordCorrection(const RouteHint& hint, EntryId directory_id,
 void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, Reply reply,
                             const Partition* partition, std::string& output, bool limits_sender) {
   admission_.SetSendInterval(request.operation, reply, limits_sender && !origin.bypasses_flood);
+  ApplyLinkSendInterval(context_.node.link_send_interval, request.operation, reply);
   if (reply.error == ErrorCode::kQuotaExceeded) ++context_.metrics.quota_refusal_count;
   if (reply.disposition == Disposition::kOverloaded) {
     if (reply.error != ErrorCode::kUnavailable) ++context_.metrics.shed_count;

@@ -1,14 +1,17 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
+#include "base/coverage.h"
 #include "simulation/scenarios/open_loop_load.h"
 
 // The nodes' links are the bottleneck, so the queue of an overload stands in the network.
 namespace ridgeway::simulation {
 namespace {
 
-constexpr double kRate = 17'000;
+// The links carry about 17,000 requests a second without a queue, and 14,000 without a loss in the
+// shortest one.
 constexpr double kLinkBytesPerSecond = 1e6;
+constexpr double kRate = 14'500;
+constexpr size_t kNodeCount = Scenario::kShardCount;
 
 class CongestedLinkTest : public testing::Test {
  protected:
@@ -18,6 +21,44 @@ class CongestedLinkTest : public testing::Test {
     }
     test_.simulator().RunFor(2s);
   }
+
+  uint64_t SumTerms() {
+    uint64_t sum = 0;
+    for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+      uint64_t term = 0;
+      for (size_t index = 0; index < test_.cluster().GetNodeCount(); ++index) {
+        const raft::Group* group =
+            test_.cluster().FindMember(index)->replicas().host().FindGroup(shard);
+        if (group != nullptr) term = std::max(term, group->GetTerm());
+      }
+      sum += term;
+    }
+    return sum;
+  }
+
+  void LimitLinks(size_t node_count, LinkLimits limits) {
+    for (size_t index = 0; index < node_count; ++index) {
+      network_.LimitLink(test_.cluster().GetMachine(index).GetAddress(), limits);
+    }
+  }
+
+  // Triples `rate` for 5 s. Returns the growth of the shards' terms.
+  uint64_t ExpectRecoveryFromBurst(size_t limited_node_count, LinkLimits limits, double rate) {
+    OpenLoopLoad load(test_, 1000);
+    load.OfferRequests(start_request_, kRate, 1500ms);
+    LimitLinks(limited_node_count, limits);
+    const uint64_t term_sum = SumTerms();
+    load.OfferRequests(start_request_, 3 * rate, 5s);
+    load.OfferRequests(start_request_, rate, 10s);
+    const TimePoint recovered_at = load.OfferRequests(start_request_, rate, 2s);
+    const uint64_t term_growth = SumTerms() - term_sum;
+    EXPECT_GT(load.GetGoodput(recovered_at, recovered_at + 2s), 0.9 * rate);
+    EXPECT_EQ(load.Summarize(recovered_at).failed_count, 0U);
+    EXPECT_TRUE(test_.cluster().WaitUntilSettled(10min));
+    return term_growth;
+  }
+
+  static uint64_t CountCongestedTicks() { return GetCoverageCounts()["node.link_is_congested"]; }
 
   Scenario test_;
   Network& network_ = test_.simulator().GetNetwork();
@@ -34,20 +75,41 @@ class CongestedLinkTest : public testing::Test {
   };
 };
 
-// Heartbeats and read rounds share the queues, and their timeouts do not follow the delay.
-TEST_F(CongestedLinkTest, KnownIssueClusterStaysCollapsedAfterABurst) {
+TEST_F(CongestedLinkTest, BurstIntoLongQueuesDeposesNoLeader) {
+  EXPECT_EQ(ExpectRecoveryFromBurst(kNodeCount, {kLinkBytesPerSecond, 500ms}, kRate), 0U);
+}
+
+TEST_F(CongestedLinkTest, BurstIntoMediumQueuesDeposesNoLeader) {
+  EXPECT_EQ(ExpectRecoveryFromBurst(kNodeCount, {kLinkBytesPerSecond, 100ms}, kRate), 0U);
+}
+
+TEST_F(CongestedLinkTest, ClusterRecoversFromABurstIntoShortQueues) {
+  ExpectRecoveryFromBurst(kNodeCount, {kLinkBytesPerSecond, 10ms}, 12'000);
+}
+
+TEST_F(CongestedLinkTest, BurstOnOneLinkDeposesNoLeader) {
+  EXPECT_EQ(ExpectRecoveryFromBurst(1, {kLinkBytesPerSecond, 100ms}, kRate), 0U);
+}
+
+TEST_F(CongestedLinkTest, SaturatedCpuIsNoCongestion) {
   OpenLoopLoad load(test_, 1000);
-  for (const Address& address : test_.cluster().GetAddresses()) {
-    network_.LimitLink(address, {kLinkBytesPerSecond, 500ms});
-  }
-  const TimePoint begin = load.OfferRequests(start_request_, kRate, 2s);
-  EXPECT_GT(load.GetGoodput(begin, begin + 2s), 0.9 * kRate);
-  load.OfferRequests(start_request_, 3 * kRate, 5s);
-  load.OfferRequests(start_request_, kRate, 10s);
-  const TimePoint recovered_at = load.OfferRequests(start_request_, kRate, 1s);
-  const double goodput = load.GetGoodput(recovered_at, recovered_at + 1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 0.9 * kRate), "goodput");
-  load.Summarize(begin);
+  const uint64_t initial_count = CountCongestedTicks();
+  test_.simulator().GetCpuCosts() = {
+      .client_frame = 400us, .client_reply = 550us, .peer_message = 50us};
+  const TimePoint begin = load.OfferRequests(start_request_, kRate, 3s);
+  test_.simulator().GetCpuCosts() = {};
+  ASSERT_GT(load.Summarize(begin).p50_ms, 100);
+  EXPECT_EQ(CountCongestedTicks(), initial_count);
+}
+
+TEST_F(CongestedLinkTest, FailoverWithoutCongestionIsNotDelayed) {
+  OpenLoopLoad load(test_, 100);
+  load.OfferRequests(start_request_, kRate, 1s);
+  Machine& leader = test_.GetLeaderMachine(2);
+  leader.Pause();
+  const TimePoint begin = load.OfferRequests(start_request_, kRate, 1s);
+  EXPECT_LT(load.Summarize(begin).max_ms, 400);
+  leader.Resume();
   EXPECT_TRUE(test_.cluster().WaitUntilSettled(10min));
 }
 

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace ridgeway {
+
+// Estimates the queue of this node's network link from probes to its peers, and derives from it a
+// send interval for clients and a delay that Raft's timeouts must allow for.
+//
+// The *standing delay* is the least of the latest round trips, each less the least one ever to its
+// peer. So a slow or paused peer does not raise it. A short queue overflows at a small delay, so
+// lost probes count too, but only while no probe finds the queue empty: a faulty link loses packets
+// without a standing delay.
+class LinkCongestion {
+ public:
+  // Returns the id of the probe.
+  uint64_t AddProbe(NodeId peer, TimePoint now);
+  void OnReply(NodeId peer, uint64_t probe_id, TimePoint now);
+
+  // Call this about every 10 ms.
+  void Update(TimePoint now);
+
+  Duration GetSendInterval() const { return send_interval_; }
+
+  // Follows an increase at once, and falls slowly.
+  Duration GetPeakDelay() const { return peak_delay_; }
+
+  bool IsActive() const { return send_interval_ > 0ns || peak_delay_ > 0ns; }
+
+  // True if the last reply was delayed, so that a queue may be forming.
+  bool IsLastReplyDelayed(TimePoint now) const;
+
+  // The last time at which the queue neither overflowed nor exceeded its target delay.
+  TimePoint uncongested_at() const { return uncongested_at_; }
+
+ private:
+  struct Probe {
+    uint64_t id = 0;
+    TimePoint sent_at;
+  };
+
+  struct Peer {
+    std::deque<Probe> probes;  // Unanswered, oldest first.
+    Duration min_round_trip = Duration::max();
+    TimePoint replied_at;
+  };
+
+  Duration GetStandingDelay(TimePoint now) const;
+  void UpdateSendInterval(Duration delay, bool is_overflowing, Duration elapsed);
+
+  absl::flat_hash_map<NodeId, Peer> peers_;
+  uint64_t last_probe_id_ = 0;
+  std::deque<Duration> delays_;  // Of the latest replies.
+  double loss_ratio_ = 0;        // A moving average.
+  TimePoint replied_at_;
+  TimePoint updated_at_;
+  TimePoint lossless_delay_since_;
+  TimePoint random_loss_expiry_;  // A probe has found no queue although others were lost.
+  TimePoint uncongested_at_;
+  Duration integral_{};
+  Duration send_interval_{};
+  Duration peak_delay_{};
+};
+
+}  // namespace ridgeway
