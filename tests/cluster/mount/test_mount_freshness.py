@@ -174,7 +174,7 @@ def test_descriptor_does_not_reach_the_replacement_of_its_directory(
     assert client.lookup(f"{directory}/run/file") == entry
 
 
-@pytest.mark.xfail(strict=True, reason="a lookup does not say that it starts at a working directory")
+@pytest.mark.xfail(strict=True, reason="a lookup does not say where its call has started")
 def test_working_directory_does_not_read_its_replacement(create_mount, client, directory):
     mount = create_mount("--directory-ttl", 600)
     (mount / "run").mkdir()
