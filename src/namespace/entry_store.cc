@@ -65,10 +65,10 @@ bool EntryStore::IsEmpty(const EntryRange& entries) const {
   return empty;
 }
 
-void EntryStore::Put(const EntryKey& key, const StoredEntry& entry) {
+void EntryStore::Put(const EntryKey& key, const StoredEntry& entry, EntryPosition* position) {
   // A file never replaces a directory without an Erase in between.
   if (entry.attributes.is_directory()) directory_cache_.Invalidate(key);
-  tree_.Put(key, entry);
+  tree_.Put(key, entry, position);
 }
 
 void EntryStore::PutBatch(std::string_view batch) {
@@ -79,8 +79,8 @@ void EntryStore::PutBatch(std::string_view batch) {
           .ok());
 }
 
-void EntryStore::Erase(const EntryKey& key) {
-  const std::optional<EntryType> type = tree_.Erase(key);
+void EntryStore::Erase(const EntryKey& key, EntryPosition* position) {
+  const std::optional<EntryType> type = tree_.Erase(key, position);
   RIDGEWAY_CHECK(type.has_value());
   if (type == EntryType::kDirectory) directory_cache_.Invalidate(key);
 }

@@ -48,9 +48,10 @@ class EntryStore {
 
   bool IsEmpty(const EntryRange& entries) const;
 
-  void Put(const EntryKey& key, const StoredEntry& entry);
+  // See EntryTree::Put for `position`.
+  void Put(const EntryKey& key, const StoredEntry& entry, EntryPosition* position = nullptr);
   void PutBatch(std::string_view batch);  // The result of an EntryBatchBuilder.
-  void Erase(const EntryKey& key);
+  void Erase(const EntryKey& key, EntryPosition* position = nullptr);
 
   // Schedules unreachable entries for Reclaim.
   void AddGarbage(GarbageKind kind, const EntryRange& entries, EntryId owner = 0);

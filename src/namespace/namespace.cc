@@ -88,14 +88,15 @@ std::string* Namespace::CountEffect(Partition& partition, bool may_start_chunk) 
   return effect_sink_ ? effect_sink_(partition.outgoing.transaction, may_start_chunk) : nullptr;
 }
 
-void Namespace::PutEntry(Partition& partition, const EntryKey& key, const StoredEntry& entry) {
-  store_.Put(key, entry);
+void Namespace::PutEntry(Partition& partition, const EntryKey& key, const StoredEntry& entry,
+                         EntryPosition* position) {
+  store_.Put(key, entry, position);
   if (std::string* effects = CountEffect(partition)) AppendPutEffect(key, entry, *effects);
 }
 
-void Namespace::EraseEntry(const EntrySlot& slot) {
+void Namespace::EraseEntry(const EntrySlot& slot, EntryPosition* position) {
   Partition& partition = *slot.parent.partition;
-  store_.Erase(slot.key);
+  store_.Erase(slot.key, position);
   AddUsage(partition, -GetUsage(slot));
   if (slot.entry.delegated) partition.RemoveBoundary(slot.path);
   if (std::string* effects = CountEffect(partition)) AppendEraseEffect(slot.key, *effects);

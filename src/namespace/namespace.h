@@ -93,6 +93,11 @@ class Namespace {
     slot.exists = slot.parent.found() && tree().Find(slot.key, slot.entry);
   }
 
+  // Also sets `position`, for PutEntry or EraseEntry of `slot.key`.
+  void LoadEntryForWrite(EntrySlot& slot, EntryPosition& position) const {
+    slot.exists = slot.parent.found() && tree().FindForWrite(slot.key, slot.entry, position);
+  }
+
   void FindEntry(std::string_view path, EntrySlot& slot) const {
     ResolveParent(path, slot);
     LoadEntry(slot);
@@ -100,10 +105,11 @@ class Namespace {
 
   // Mutations of a live partition. They record effects while it is exported. All but PutEntry,
   // which does not know the replaced entry, also update its usage.
-  void PutEntry(Partition& partition, const EntryKey& key, const StoredEntry& entry);
+  void PutEntry(Partition& partition, const EntryKey& key, const StoredEntry& entry,
+                EntryPosition* position = nullptr);
   // Also removes the boundary of a delegated entry, and the chain above a tree in the trash. A
   // directory's children stay in the store, and a file's locations are not released.
-  void EraseEntry(const EntrySlot& slot);
+  void EraseEntry(const EntrySlot& slot, EntryPosition* position = nullptr);
   void DiscardChildren(Partition& partition, DirectoryKey directory, GarbageKind kind);
   // The descendants of `directory` leave `partition` for another one of this shard.
   void DetachChildren(Partition& partition, DirectoryKey directory);

@@ -13,6 +13,17 @@
 
 namespace ridgeway {
 
+// Where a key is, or would be inserted. It saves a write of that key in the same tree its search.
+class EntryPosition {
+ private:
+  friend class EntryTree;
+
+  tree::Cursor cursor_;
+  size_t slot_ = 0;
+  bool is_found_ = false;
+  uint64_t change_count_ = 0;  // Of the tree at the search. No tree has a count of 0.
+};
+
 // An ordered map of entries, packed in the copy-on-write pages of a B+tree. The page format is
 // described in tree/leaf.h.
 //
@@ -54,21 +65,26 @@ class EntryTree {
   // Overwrites `entry` and returns true if `key` exists. Reuses the capacity of `entry`.
   bool Find(const EntryKey& key, StoredEntry& entry) const;
 
+  // Like Find, and sets `position` for a Put or an Erase of `key`.
+  bool FindForWrite(const EntryKey& key, StoredEntry& entry, EntryPosition& position) const;
+
   // Runs Find for each of up to kMaxBatchSize `lookups`, and overlaps their cache misses.
   void FindMany(std::span<EntryLookup* const> lookups) const;
 
   // Loads into the CPU cache what Put or Erase needs for the keys of up to kMaxBatchSize `lookups`.
   void PrefetchLeaves(std::span<EntryLookup* const> lookups) const;
 
-  // Inserts or replaces. Requires at most kMaxNameBytes and kMaxLocationCount.
-  void Put(const EntryKey& key, const StoredEntry& entry);
+  // Inserts or replaces. Requires at most kMaxNameBytes and kMaxLocationCount. `position` is null,
+  // or is from FindForWrite of `key`. It is ignored if the tree has changed since.
+  void Put(const EntryKey& key, const StoredEntry& entry, EntryPosition* position = nullptr);
 
   // Puts the entries of the result of an EntryBatchBuilder, and passes the directories among them
   // to `visitor`. Fails as VisitEntryBatch does.
   Status PutBatch(std::string_view batch, DirectoryVisitor visitor);
 
-  // Returns the type of the erased entry, or nothing if `key` does not exist.
-  std::optional<EntryType> Erase(const EntryKey& key);
+  // Returns the type of the erased entry, or nothing if `key` does not exist. See Put for
+  // `position`.
+  std::optional<EntryType> Erase(const EntryKey& key, EntryPosition* position = nullptr);
 
   // Visits in order the entries of `after.directory` that sort after `after` and whose hash is at
   // most `last_hash`. `visitor` must not modify this copy, but may start another scan of it.
@@ -98,6 +114,12 @@ class EntryTree {
  private:
   friend class EntryTreeWriter;
   friend class EntryTreeLoader;
+
+  void SeekPosition(const EntryKey& key, EntryPosition& position) const;
+
+  // Returns `known` if it is current, and otherwise `buffer` with the position of `key`.
+  EntryPosition& GetCurrentPosition(const EntryKey& key, EntryPosition* known,
+                                    EntryPosition& buffer) const;
 
   tree::PageTree pages_;
   bool may_have_shared_files_ = false;

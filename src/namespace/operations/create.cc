@@ -55,7 +55,7 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
   source_.entry.children_key = is_mkdir ? attributes.id : 0;
   source_.entry.delegated = false;
   source_.entry.nesting_bytes = 0;
-  name_space_.PutEntry(partition, source_.key, source_.entry);
+  name_space_.PutEntry(partition, source_.key, source_.entry, &source_position_);
 
   // The client knows these, so the retry table need not keep them.
   if (is_mkdir) return Finish(ErrorCode::kOk, &attributes);

@@ -12,7 +12,7 @@ WriteOutcome WriteExecutor::Delete(const Request& request) {
   if (const ErrorCode error = CheckSourceFile(request); error != ErrorCode::kOk) {
     return Finish(error);
   }
-  name_space_.EraseEntry(source_);
+  name_space_.EraseEntry(source_, &source_position_);
   ReleaseSourceLocations(request, {});
   if (!source_.entry.attributes.is_shared())
     return Finish(ErrorCode::kOk, &source_.entry.attributes);

@@ -99,7 +99,7 @@ WriteOutcome WriteExecutor::RenameLocally() {
     InheritSharedFlag(destination_.entry.attributes, source_.entry.attributes);
     OmitSharedLocations(name_space_.store(), destination_.entry.attributes);
   }
-  name_space_.EraseEntry(source_);
+  name_space_.EraseEntry(source_, &source_position_);
   Partition& partition = *destination_.parent.partition;
   name_space_.PutEntry(partition, destination_.key, source_.entry);
   AddUsage(partition, Usage::FromEntry(source_.entry.attributes) - GetUsage(destination_));

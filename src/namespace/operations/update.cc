@@ -49,7 +49,7 @@ WriteOutcome WriteExecutor::Update(const Request& request, const WriteEnvironmen
     ReleaseSourceLocations(request, request.locations);
     attributes.locations = request.locations;
   }
-  name_space_.PutEntry(partition, source_.key, source_.entry);
+  name_space_.PutEntry(partition, source_.key, source_.entry, &source_position_);
   return Finish(ErrorCode::kOk, &attributes);
 }
 

@@ -36,7 +36,7 @@ WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironme
   } else {
     name_space_.ResolveParent(request.path, source_);
   }
-  name_space_.LoadEntry(source_);
+  name_space_.LoadEntryForWrite(source_, source_position_);
   if (!source_.parent.owned()) return {.result = {Disposition::kNotOwner}};
   if (!source_.parent.found()) return Finish(source_.parent.error);
   if (source_.parent.partition->outgoing.held) {

@@ -104,6 +104,7 @@ class WriteExecutor {
 
   Namespace& name_space_;
   EntrySlot source_;
+  EntryPosition source_position_;
   EntrySlot destination_;
   bool is_legacy_ = false;  // Of the current write.
   std::string result_entry_;

@@ -60,6 +60,32 @@ bool EntryTree::Find(const EntryKey& key, StoredEntry& entry) const {
   return leaf != nullptr && leaf->Find(key, leaf->PrefetchRecord(key.hash), entry);
 }
 
+void EntryTree::SeekPosition(const EntryKey& key, EntryPosition& position) const {
+  pages_.Seek(key, position.cursor_);
+  position.change_count_ = pages_.change_count();
+  position.is_found_ = false;
+  const Leaf* leaf = position.cursor_.leaf;
+  if (leaf == nullptr) return;
+  leaf->PrefetchContents();
+  const auto [slot, found] = leaf->FindPosition(key);
+  position.slot_ = slot;
+  position.is_found_ = found;
+}
+
+EntryPosition& EntryTree::GetCurrentPosition(const EntryKey& key, EntryPosition* known,
+                                             EntryPosition& buffer) const {
+  if (known != nullptr && known->change_count_ == pages_.change_count()) return *known;
+  SeekPosition(key, buffer);
+  return buffer;
+}
+
+bool EntryTree::FindForWrite(const EntryKey& key, StoredEntry& entry,
+                             EntryPosition& position) const {
+  SeekPosition(key, position);
+  if (position.is_found_) position.cursor_.leaf->DecodeEntry(position.slot_, entry);
+  return position.is_found_;
+}
+
 void EntryTree::FindMany(std::span<EntryLookup* const> lookups) const {
   if (lookups.size() == 1 || entry_count() == 0) {
     for (EntryLookup* lookup : lookups) lookup->exists = Find(lookup->key, lookup->entry);
@@ -85,20 +111,23 @@ void EntryTree::PrefetchLeaves(std::span<EntryLookup* const> lookups) const {
   }
 }
 
-void EntryTree::Put(const EntryKey& key, const StoredEntry& entry) {
+void EntryTree::Put(const EntryKey& key, const StoredEntry& entry, EntryPosition* position) {
   may_have_shared_files_ |=
       !entry.attributes.attribute_block.empty() && entry.attributes.is_shared();
-  Cursor cursor = SeekAndPrefetch(pages_, key);
+  EntryPosition buffer;
+  EntryPosition& current = GetCurrentPosition(key, position, buffer);
+  Cursor& cursor = current.cursor_;
   while (cursor.leaf != nullptr && !cursor.leaf->HasCapacity(key, entry)) {
     pages_.SplitLeaf(cursor);
-    cursor = pages_.Seek(key);
+    SeekPosition(key, current);
   }
   LeafBuilder builder;
   if (cursor.leaf == nullptr) {
     builder.AddEntry(key, entry);
     return pages_.ReplaceSlots(cursor, 0, 0, builder);
   }
-  const auto [slot, found] = cursor.leaf->FindPosition(key);
+  const size_t slot = current.slot_;
+  const bool found = current.is_found_;
   const tree::RunBase base = cursor.leaf->GetBase(slot - (slot > 0));
   if (base.directory == key.directory && NeedsHigherVersionOffset(base, entry.attributes)) {
     const size_t begin = cursor.leaf->GetBaseSlot(slot - 1);
@@ -127,13 +156,13 @@ Status EntryTree::PutBatch(std::string_view batch, DirectoryVisitor visitor) {
   });
 }
 
-std::optional<EntryType> EntryTree::Erase(const EntryKey& key) {
-  Cursor cursor = SeekAndPrefetch(pages_, key);
-  if (cursor.leaf == nullptr) return std::nullopt;
-  const auto [slot, found] = cursor.leaf->FindPosition(key);
-  if (!found) return std::nullopt;
-  const EntryType type = tree::DecodeRecordType(cursor.leaf->GetSlotData(slot));
-  EraseSlots(pages_, cursor, slot, slot + 1);
+std::optional<EntryType> EntryTree::Erase(const EntryKey& key, EntryPosition* position) {
+  EntryPosition buffer;
+  EntryPosition& current = GetCurrentPosition(key, position, buffer);
+  if (!current.is_found_) return std::nullopt;
+  const size_t slot = current.slot_;
+  const EntryType type = tree::DecodeRecordType(current.cursor_.leaf->GetSlotData(slot));
+  EraseSlots(pages_, current.cursor_, slot, slot + 1);
   return type;
 }
 

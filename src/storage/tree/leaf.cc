@@ -36,8 +36,14 @@ uint64_t MatchTags(const Leaf& leaf, uint32_t tag) {
 SlotPosition FindPositionInRun(const Leaf& leaf, size_t base_slot, const EntryKey& key) {
   const uint32_t* tags = leaf.tags();
   const size_t end = leaf.GetRunEnd(base_slot);
-  size_t slot = std::lower_bound(tags + base_slot + 1, tags + end, key.hash) - tags;
-  for (; slot < end && tags[slot] == key.hash; ++slot) {
+  // A binary search without branches, since each would be mispredicted half of the time.
+  size_t slot = base_slot;
+#pragma GCC unroll 6
+  for (size_t step = kMaxLeafSlotCount / 2; step > 0; step /= 2) {
+    const size_t probe = std::min(slot + step, end - 1);
+    slot += (probe - slot) & -static_cast<size_t>(tags[probe] < key.hash);
+  }
+  for (++slot; slot < end && tags[slot] == key.hash; ++slot) {
     NameBuffer buffer;
     const int order = leaf.DecodeKey(slot, buffer).name.compare(key.name);
     if (order >= 0) return {.slot = slot, .found = order == 0};
@@ -103,7 +109,7 @@ void Leaf::VisitDirectories(size_t begin, size_t end, DirectoryVisitor visitor) 
   NameBuffer buffer;
   for (size_t slot = begin; slot < end; ++slot) {
     if (IsBase(slot) || DecodeRecordType(GetSlotData(slot)) != EntryType::kDirectory) continue;
-    RecordReader(GetBase(slot), GetSlotData(slot)).DecodeEntry(entry);
+    DecodeEntry(slot, entry);
     visitor(DecodeKey(slot, buffer), entry);
   }
 }

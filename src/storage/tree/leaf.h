@@ -110,6 +110,10 @@ struct Leaf : Page {
   EntryKey DecodeFirstKey(NameBuffer& buffer) const { return DecodeKey(1, buffer); }
   EntryKey DecodeLastKey(NameBuffer& buffer) const { return DecodeKey(slot_count - 1, buffer); }
 
+  void DecodeEntry(size_t slot, StoredEntry& entry) const {
+    RecordReader(GetBase(slot), GetSlotData(slot)).DecodeEntry(entry);
+  }
+
   // `slot_mask` is the result of PrefetchRecord for the hash of `key`.
   bool Find(const EntryKey& key, uint64_t slot_mask, StoredEntry& entry) const;
 

@@ -88,7 +88,7 @@ bool HasSharedFile(const Leaf& leaf) {
   StoredEntry entry;
   for (size_t slot = 1; slot < leaf.slot_count; ++slot) {
     if (leaf.IsBase(slot) || !HasAttributeBlock(leaf.GetSlotData(slot))) continue;
-    RecordReader(leaf.GetBase(slot), leaf.GetSlotData(slot)).DecodeEntry(entry);
+    leaf.DecodeEntry(slot, entry);
     if (entry.attributes.is_shared()) return true;
   }
   return false;

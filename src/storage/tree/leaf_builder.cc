@@ -6,24 +6,40 @@
 #include "storage/tree/leaf_block.h"
 
 namespace ridgeway::tree {
+namespace {
 
-template <typename Source>
-void LeafBuilder::SlotIndex::AppendSlots(const Source& source, size_t begin, size_t end) {
+// Returns the `count` bits of `mask` from `begin` on, moved to `new_begin`.
+uint64_t SelectBits(uint64_t mask, size_t begin, size_t count, size_t new_begin) {
+  return count == 0 ? 0 : (mask >> begin & UINT64_MAX >> (64 - count)) << new_begin;
+}
+
+// Adds `displacement` to `offsets`. The last vector leaves the bytes after them unchanged, but
+// reads and writes them: they belong to the first base of the leaf.
+void ShiftOffsets(std::span<uint16_t> offsets, uint16_t displacement) {
+  using OffsetVector = int16_t __attribute__((vector_size(16)));
+  constexpr OffsetVector kLanes = {0, 1, 2, 3, 4, 5, 6, 7};
+  for (size_t index = 0; index < offsets.size(); index += sizeof(OffsetVector) / sizeof(uint16_t)) {
+    auto* address = reinterpret_cast<char*>(&offsets[index]);
+    const OffsetVector is_offset = kLanes < static_cast<int16_t>(offsets.size() - index);
+    using SumVector = uint16_t __attribute__((vector_size(16)));
+    StoreUnaligned(
+        LoadUnaligned<SumVector>(address) + (reinterpret_cast<SumVector>(is_offset) & displacement),
+        address);
+  }
+}
+
+}  // namespace
+
+void LeafBuilder::SlotIndex::AppendSlots(const Leaf& source, size_t begin, size_t end) {
   if (begin >= end) return;
   const size_t count = end - begin;
   RIDGEWAY_CHECK(slot_count + count <= kMaxLeafSlotCount);
-  std::memmove(&tag_array[slot_count], source.tags() + begin, count * sizeof(uint32_t));
-  const uint16_t* source_offsets = source.offsets() + begin;
-  uint16_t* new_offsets = &offset_array[slot_count];
-  const uint16_t displacement = new_offsets[0] - source_offsets[0];
-  // The last vector may extend into the padding of a SlotIndex, or the first base of a leaf.
-  using OffsetVector = uint16_t __attribute__((vector_size(kVectorLength * sizeof(uint16_t))));
-  for (size_t index = 1; index <= count; index += kVectorLength) {
-    const auto vector =
-        LoadUnaligned<OffsetVector>(reinterpret_cast<const char*>(source_offsets + index));
-    StoreUnaligned(vector + displacement, reinterpret_cast<char*>(new_offsets + index));
+  std::copy_n(source.tags() + begin, count, &tag_array[slot_count]);
+  const uint16_t displacement = offset_array[slot_count] - source.offsets()[begin];
+  for (size_t index = 1; index <= count; ++index) {
+    offset_array[slot_count + index] = source.offsets()[begin + index] + displacement;
   }
-  base_mask |= (source.base_mask >> begin & UINT64_MAX >> (64 - count)) << slot_count;
+  base_mask |= SelectBits(source.base_mask, begin, count, slot_count);
   slot_count += count;
 }
 
@@ -101,25 +117,57 @@ size_t LeafBuilder::GetSplicedBytes(const Leaf& source, size_t begin, size_t end
          (end - begin) * kSlotIndexBytes - (source.offsets()[end] - source.offsets()[begin]);
 }
 
+// Three ranges of `source` move, each by its own distance: the later tags with the earlier offsets,
+// the later offsets with the earlier data, and the later data.
 void LeafBuilder::SpliceLeaf(const Leaf& source, size_t begin, size_t end, Leaf& leaf) const {
-  // The index is assembled first, because the data may move over the index of `source`.
-  SlotIndex index;
-  index.AppendSlots(source, 0, begin);
-  index.AppendSlots(index_, 0, slot_count());
-  index.AppendSlots(source, end, source.slot_count);
-  const uint16_t* offsets = source.offsets();
-  const std::string_view head(source.data(), offsets[begin]);
-  const std::string_view tail(source.data() + offsets[end],
-                              source.data() + offsets[source.slot_count]);
+  const size_t later_count = source.slot_count - end;
+  const size_t new_end = begin + slot_count();
+  RIDGEWAY_CHECK(new_end + later_count <= kMaxLeafSlotCount);
+  const uint32_t* source_tags = source.tags();
+  const uint16_t* source_offsets = source.offsets();
+  const uint16_t begin_offset = source_offsets[begin];
+  const uint16_t end_offset = source_offsets[end];
+  const uint16_t new_end_offset = begin_offset + index_.GetDataBytes();
+  const std::string_view later_data(source.data() + end_offset,
+                                    source.data() + source_offsets[source.slot_count]);
+  const uint64_t base_mask = SelectBits(source.base_mask, 0, begin, 0) |
+                             SelectBits(index_.base_mask, 0, slot_count(), begin) |
+                             SelectBits(source.base_mask, end, later_count, new_end);
+  leaf.size_bytes = GetSplicedBytes(source, begin, end);
+  leaf.slot_count = new_end + later_count;
+  leaf.base_mask = base_mask;
 
-  char* const output = reinterpret_cast<char*>(&leaf) + Leaf::GetIndexBytes(index.slot_count);
-  // Whichever part could overwrite the other moves last.
-  const bool is_index_longer = index.slot_count > source.slot_count;
-  if (!is_index_longer) std::memmove(output, head.data(), head.size());
-  std::memmove(output + head.size() + index_.GetDataBytes(), tail.data(), tail.size());
-  if (is_index_longer) std::memmove(output, head.data(), head.size());
-  std::memcpy(output + head.size(), data_.data(), index_.GetDataBytes());
-  index.WriteTo(leaf);
+  auto* tags = const_cast<uint32_t*>(leaf.tags());
+  auto* offsets = const_cast<uint16_t*>(leaf.offsets());
+  auto* data = const_cast<char*>(leaf.data());
+  const auto move_tags = [&] {
+    std::memmove(tags + new_end, source_tags + end,
+                 later_count * sizeof(*tags) + (begin + 1) * sizeof(*offsets));
+  };
+  const auto move_offsets = [&] {
+    std::memmove(offsets + new_end + 1, source_offsets + end + 1,
+                 later_count * sizeof(*offsets) + begin_offset);
+  };
+  const auto move_data = [&] {
+    std::memmove(data + new_end_offset, later_data.data(), later_data.size());
+  };
+  if (&leaf != &source) std::memcpy(tags, source_tags, begin * sizeof(*tags));
+  // A range moves before another one overwrites it.
+  if (new_end > end) {
+    move_data();
+    move_offsets();
+    move_tags();
+  } else {
+    move_tags();
+    move_offsets();
+    move_data();
+  }
+  for (size_t slot = 0; slot < slot_count(); ++slot) {
+    tags[begin + slot] = index_.tags()[slot];
+    offsets[begin + slot + 1] = begin_offset + index_.offsets()[slot + 1];
+  }
+  ShiftOffsets({offsets + new_end + 1, later_count}, new_end_offset - end_offset);
+  std::memcpy(data + begin_offset, data_.data(), index_.GetDataBytes());
 }
 
 RunBase LeafBuilder::GetLastBase() const {

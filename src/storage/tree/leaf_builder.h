@@ -46,8 +46,6 @@ class LeafBuilder {
  private:
   // The part of a leaf before its data, with a fixed capacity.
   struct SlotIndex {
-    static constexpr size_t kVectorLength = 8;
-
     SlotIndex() { Clear(); }
 
     const uint32_t* tags() const { return tag_array.data(); }
@@ -57,9 +55,7 @@ class LeafBuilder {
 
     void Clear() { slot_count = base_mask = offset_array[0] = 0; }
 
-    // `source` is a Leaf or a SlotIndex.
-    template <typename Source>
-    void AppendSlots(const Source& source, size_t begin, size_t end);
+    void AppendSlots(const Leaf& source, size_t begin, size_t end);
 
     // Returns the address of the data of `leaf`.
     char* WriteTo(Leaf& leaf) const;
@@ -67,7 +63,7 @@ class LeafBuilder {
     size_t slot_count;
     uint64_t base_mask;
     std::array<uint32_t, kMaxLeafSlotCount> tag_array;
-    std::array<uint16_t, kMaxLeafSlotCount + kVectorLength> offset_array;
+    std::array<uint16_t, kMaxLeafSlotCount + 1> offset_array;
   };
 
   char* GetDataEnd() { return &data_[index_.GetDataBytes()]; }

@@ -92,6 +92,7 @@ PageTree& PageTree::operator=(const PageTree& other) {
   height_ = other.height_;
   entry_count_ = other.entry_count_;
   memory_bytes_ = other.memory_bytes_;
+  ++change_count_;
   return *this;
 }
 
@@ -217,6 +218,7 @@ void PageTree::RelocatePage(Page* page) {
   NameBuffer buffer;
   Page*& link = GetLink(Seek(static_cast<const Leaf*>(first_leaf)->DecodeFirstKey(buffer)), depth);
   RIDGEWAY_CHECK(link == page && !page->IsShared());
+  ++change_count_;
   PageHeap& heap = heaps_->GetHeap(height_ - depth);
   void* copy = heap.Allocate(page->size_bytes + kRecordPaddingBytes);
   link = static_cast<Page*>(std::memcpy(copy, page, page->size_bytes));
@@ -242,6 +244,7 @@ InnerPage* PageTree::CreateInnerPage() {
 }
 
 void* PageTree::AllocatePage(size_t size_bytes, size_t height) {
+  ++change_count_;
   memory_bytes_ += GetAllocatedBytes(size_bytes);
   const auto lock = LockHeaps(heaps_);
   return heaps_->GetHeap(height).Allocate(size_bytes + kRecordPaddingBytes);
@@ -271,6 +274,8 @@ InnerPage* PageTree::UnshareInnerPage(Page*& link, size_t height) {
 }
 
 void PageTree::UnsharePath(Cursor& cursor) {
+  ++change_count_;
+  if (!HasOtherCopy(heaps_)) return;
   for (size_t depth = 0; depth < height_; ++depth) {
     cursor.steps[depth].page = UnshareInnerPage(GetLink(cursor, depth), height_ - depth);
   }

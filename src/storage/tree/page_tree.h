@@ -51,6 +51,8 @@ class PageTree {
 
   uint64_t entry_count() const { return entry_count_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
+  // Rises with each modification, and so tells whether a Cursor is still valid.
+  uint64_t change_count() const { return change_count_; }
   size_t GetArenaCount() const;
   size_t GetMallocBytes() const;
 
@@ -60,7 +62,12 @@ class PageTree {
   uint64_t GetPinnedBytes() const;
 
   // Returns the path to the only leaf that may contain `key`, without reading that leaf.
-  Cursor Seek(const EntryKey& key) const;
+  Cursor Seek(const EntryKey& key) const {
+    Cursor cursor;
+    Seek(key, cursor);
+    return cursor;
+  }
+  void Seek(const EntryKey& key, Cursor& cursor) const;
   Cursor SeekFirst() const;
 
   // Descends for all keys one level at a time, so that the cache misses of a level overlap. It
@@ -98,6 +105,7 @@ class PageTree {
   // Returns the pointer to the page at `depth` of `cursor`.
   Page*& GetLink(const Cursor& cursor, size_t depth);
   InnerPage* UnshareInnerPage(Page*& link, size_t height);
+  // Each modification below the root starts with this call.
   void UnsharePath(Cursor& cursor);
   void SpliceLeaf(Page*& link, size_t begin, size_t end, const LeafBuilder& builder);
 
@@ -118,6 +126,7 @@ class PageTree {
   size_t height_ = 0;  // The number of levels of inner pages.
   uint64_t entry_count_ = 0;
   uint64_t memory_bytes_ = 0;
+  uint64_t change_count_ = 1;
 };
 
 }  // namespace ridgeway::tree

@@ -57,9 +57,8 @@ void Cursor::PrefetchNextLeaf(DirectoryKey last_directory) const {
   }
 }
 
-Cursor PageTree::Seek(const EntryKey& key) const {
+void PageTree::Seek(const EntryKey& key, Cursor& cursor) const {
   const KeyPrefix prefix = GetKeyPrefix(key);
-  Cursor cursor;
   cursor.height = height_;
   Page* page = root_;
   for (size_t depth = 0; depth < height_; ++depth) {
@@ -76,7 +75,6 @@ Cursor PageTree::Seek(const EntryKey& key) const {
     PrefetchPage(page, child_height);
   }
   cursor.leaf = static_cast<Leaf*>(page);
-  return cursor;
 }
 
 Cursor PageTree::SeekFirst() const {

@@ -95,6 +95,32 @@ class EntryTreeModelTest : public testing::TestWithParam<KeySpace> {
     ASSERT_EQ(directory_count, 0);
   }
 
+  // Other writes and a compaction may expire the position before its use, and a copy may share its
+  // pages.
+  void WriteAtPosition(const ModelKey& key) {
+    StoredEntry entry;
+    EntryPosition position;
+    ASSERT_EQ(tree_.FindForWrite(ToEntryKey(key), entry, position), model_.contains(key));
+    ASSERT_TRUE(entry == (model_.contains(key) ? model_.at(key) : StoredEntry()));
+    const uint64_t choice = random_.GenerateBelow(8);
+    const ModelKey neighbor(std::get<0>(key), std::get<1>(key), "0");
+    if (choice == 0) tree_.Put(ToEntryKey(neighbor), model_[neighbor] = random_.GenerateEntry());
+    if (choice == 1) {
+      ASSERT_EQ(tree_.Erase(ToEntryKey(key)).has_value(), model_.erase(key) == 1);
+    }
+    if (choice == 2) tree_.Compact(8);
+    const EntryTree copy = choice == 3 ? tree_ : EntryTree();
+    const bool was_in_copy = choice == 3 && model_.contains(key);
+    if (random_.GenerateBelow(2) == 0) {
+      tree_.Put(ToEntryKey(key), model_[key] = random_.GenerateEntry(), &position);
+    } else {
+      ASSERT_EQ(tree_.Erase(ToEntryKey(key), &position).has_value(), model_.erase(key) == 1);
+    }
+    StoredEntry copied_entry;
+    ASSERT_EQ(copy.Find(ToEntryKey(key), copied_entry), was_in_copy);
+    ASSERT_TRUE(!was_in_copy || copied_entry == entry);
+  }
+
   void ApplyOperation(uint64_t insert_percent) {
     if (random_.GenerateBelow(100) < insert_percent) return random_.PutEntries(1, tree_, model_);
     const ModelKey key = GenerateLikelyKey();
@@ -103,6 +129,8 @@ class EntryTreeModelTest : public testing::TestWithParam<KeySpace> {
       ASSERT_EQ(tree_.Erase(ToEntryKey(key)).has_value(), model_.erase(key) == 1);
     } else if (choice < 65) {
       tree_.Put(ToEntryKey(key), model_[key] = random_.GenerateEntry());
+    } else if (choice < 75) {
+      WriteAtPosition(key);
     } else if (choice < 90) {
       CheckFind(key);
     } else {
