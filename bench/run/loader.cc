@@ -21,7 +21,7 @@ namespace {
 
 constexpr uint64_t kChunkFileCount = 16'384;
 constexpr uint64_t kDirectoryPartCount = 64;
-constexpr uint64_t kMkdirConcurrency = 512;
+constexpr uint64_t kMkdirConcurrency = 2048;
 constexpr uint64_t kMaxThreadCount = 32;
 constexpr int kMaxAttemptCount = 6;
 constexpr Duration kPollInterval = 500ms;

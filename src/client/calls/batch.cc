@@ -54,6 +54,7 @@ void BatchRun::CompleteItem() {
 }
 
 void BatchRun::Advance() {
+  window_.UpdateInitialSize(core_.GetBatchCount(is_write_));
   const bool can_start_group = !skips_remaining_items_ && started_count_ < item_count_ &&
                                pending_count_ <= window_.GetGroupSize();
   if (is_yielding_ || (pending_count_ > 0 && !can_start_group)) return;

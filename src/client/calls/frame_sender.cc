@@ -18,6 +18,8 @@ using Delivery = ClientTransport::Delivery;
 // This many calls at once are bulk work, which uses TCP while it is sustained. Independent
 // requests never reach the threshold, so they open no connection.
 constexpr size_t kMinStreamCallCount = 96;
+// A write costs the nodes at least as much as this many lookups, and counts as that many calls.
+constexpr size_t kLookupsPerWrite = 6;
 constexpr size_t kMaxStreamBatchBytes = 16 << 10;
 constexpr size_t kMaxDatagramBatchBytes = kMaxDatagramFrameBytes - RequiredEntry::kMaxPrefixBytes;
 
@@ -419,12 +421,13 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
                                std::max(resumed_at_, flush.queue.send_interval_expiry));
       }))
     return;
-  const bool is_bulk_work = HasAtLeast(calls, kMinStreamCallCount);
+  const size_t weight = flush.request_class == RequestClass::kWrite ? kLookupsPerWrite : 1;
+  const bool is_bulk_work = HasAtLeast(calls, kMinStreamCallCount / weight);
   const bool is_sustained = is_bulk_work && flush.queue.bulk_rate.IsSustained(flush.now);
   auto [node, probed_node] = policy_.ChooseTarget(calls.front(), is_bulk_work, flush.now);
   while (!calls.empty() && !flush.queue.window.IsFull()) {
     Call& call = calls.front();
-    if (is_bulk_work) flush.queue.bulk_rate.AddCall(flush.now);
+    if (is_bulk_work) flush.queue.bulk_rate.AddCalls(weight, flush.now);
     const bool uses_stream =
         is_sustained || (call.prefers_stream && flush.channel.replicas.GetMask(node) != 0);
     call.binding.cost =

@@ -32,13 +32,21 @@ class BatchWindow {
   // Items start in groups, so that each shard gets enough of them at once to fill its frames.
   size_t GetGroupSize() const { return size_ / 2; }
 
-  // A round ends after two groups, so it takes about as long as one item.
+  // Until its first round ends, a batch keeps to its current share. The shares at the starts of 100
+  // batches would add up to five times `shared_size_`.
+  void UpdateInitialSize(size_t batch_count) {
+    if (is_first_round_) size_ = std::min(size_, GetMinSize(batch_count));
+  }
+
+  // A round ends after two groups, so it takes about as long as one item. A window that has shrunk
+  // may have fewer items pending, so half of the timeout ends a round too.
   void OnItemCompleted(size_t batch_count) {
-    if (++completed_count_ < 2 * GetGroupSize()) return;
     const TimePoint now = loop_.Now();
     const Duration latency = now - round_started_at_;
+    if (++completed_count_ < 2 * GetGroupSize() && latency < call_timeout_ / 2) return;
     round_started_at_ = now;
     completed_count_ = 0;
+    is_first_round_ = false;
     if (latency >= call_timeout_ / 2) {
       size_ = kMaxSize;  // While a shard is down, each round takes most of the timeout.
     } else if (latency < Call::kOverdueAge / 4) {
@@ -59,6 +67,7 @@ class BatchWindow {
   const size_t shared_size_;
   size_t size_;
   size_t completed_count_ = 0;  // In this round.
+  bool is_first_round_ = true;
   TimePoint round_started_at_;
 };
 

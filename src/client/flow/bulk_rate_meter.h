@@ -11,8 +11,9 @@ namespace ridgeway {
 // rate, so it never runs out of connections. See journal/design/worker-processes.md.
 class BulkRateMeter {
  public:
-  void AddCall(TimePoint now) {
-    empty_at_ = std::min(std::max(empty_at_, now) + kDrainTimePerCall, now + 2 * kSustainedLevel);
+  void AddCalls(size_t call_count, TimePoint now) {
+    const Duration drain_time = static_cast<int64_t>(call_count) * kDrainTimePerCall;
+    empty_at_ = std::min(std::max(empty_at_, now) + drain_time, now + 2 * kSustainedLevel);
   }
 
   bool IsSustained(TimePoint now) const { return empty_at_ > now + kSustainedLevel; }

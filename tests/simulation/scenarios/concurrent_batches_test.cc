@@ -63,6 +63,13 @@ TEST_F(ConcurrentBatchesTest, NoItemExpiresWhileTheShardServesTheOtherBatches) {
   EXPECT_EQ(failed_count_, 0);
 }
 
+TEST_F(ConcurrentBatchesTest, BatchesThatStartTogetherShareTheFirstWindow) {
+  test_.ReplaceClient(1500ms);
+  test_.simulator().GetCpuCosts().byte = 500ns;
+  RunBatches("/a", 100, 700);
+  EXPECT_EQ(failed_count_, 0);
+}
+
 TEST_F(ConcurrentBatchesTest, NoLookupExpiresWhileTheShardServesTheOtherBatches) {
   constexpr size_t kPathCount = 2000;
   test_.ReplaceClient(2s);
