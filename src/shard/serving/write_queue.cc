@@ -1,6 +1,7 @@
 #include "shard/serving/write_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ridgeway {
 namespace {
@@ -10,6 +11,8 @@ constexpr int64_t kQuantumBytes = 8 << 10;
 // Bounds the memory of the flows. Further directories share the flow with the empty name.
 constexpr size_t kMaxFlowCount = 1024;
 constexpr int kItemsPerSlice = 32;
+
+absl::string_view MakeKey(std::string_view text) { return {text.data(), text.size()}; }
 
 }  // namespace
 
@@ -31,7 +34,7 @@ WriteQueue::WriteQueue(EventLoop& loop, GroupId group, SpacePredicate has_log_sp
 void WriteQueue::Push(std::string_view directory, size_t bytes, TimePoint now, TimePoint deadline,
                       Callback done) {
   Flow& flow =
-      GetFlow(flows_.size() < kMaxFlowCount || flows_.contains(directory) ? directory : "");
+      GetFlow(flows_.size() < kMaxFlowCount || FindFlow(directory) != nullptr ? directory : "");
   MarkReady(flow);
   if (flow.HasOverdueItem(now)) overdue_flow_ = &flow;
   if (overdue_flow_ != nullptr || has_log_space_()) job_.Wake();
@@ -43,29 +46,38 @@ void WriteQueue::Push(std::string_view directory, size_t bytes, TimePoint now, T
   bytes_ += bytes;
 }
 
+void WriteQueue::Freeze(std::string_view directory) {
+  frozen_flow_count_ += !std::exchange(GetFlow(directory).is_frozen, true);
+}
+
 void WriteQueue::Resume(std::string_view directory) {
   if (!IsFrozen(directory)) return;
   Flow& flow = GetFlow(directory);
   flow.is_frozen = false;
+  --frozen_flow_count_;
   flow.burst_start = loop_.Now();
   MarkReady(flow);
   job_.Wake();
 }
 
 bool WriteQueue::IsFrozen(std::string_view directory) const {
-  const auto flow = flows_.find(directory);
-  return flow != flows_.end() && flow->second.is_frozen;
+  const Flow* flow = frozen_flow_count_ > 0 ? FindFlow(directory) : nullptr;
+  return flow != nullptr && flow->is_frozen;
 }
 
 Duration WriteQueue::GetDelay(std::string_view directory, TimePoint now) const {
-  const auto flow = flows_.find(directory);
-  if (flow == flows_.end() || flow->second.is_frozen || flow->second.items.empty()) return {};
-  return now - flow->second.items.front().queued_at;
+  const Flow* flow = FindFlow(directory);
+  if (flow == nullptr || flow->is_frozen || flow->items.empty()) return {};
+  return now - flow->items.front().queued_at;
+}
+
+const WriteQueue::Flow* WriteQueue::FindFlow(std::string_view directory) const {
+  const auto flow = flows_.find(MakeKey(directory));
+  return flow == flows_.end() ? nullptr : &flow->second;
 }
 
 WriteQueue::Flow& WriteQueue::GetFlow(std::string_view directory) {
-  if (const auto flow = flows_.find(directory); flow != flows_.end()) return flow->second;
-  auto& [key, flow] = *flows_.try_emplace(std::string(directory)).first;
+  auto& [key, flow] = *flows_.try_emplace(MakeKey(directory)).first;
   flow.directory = key;
   return flow;
 }
@@ -104,7 +116,7 @@ bool WriteQueue::RunSlice() {
         continue;
       }
       if (overdue_flow_ == &flow) overdue_flow_ = nullptr;
-      flows_.erase(flows_.find(flow.directory));
+      flows_.erase(flows_.find(MakeKey(flow.directory)));
     } else if (overdue_flow_ != nullptr && overdue_flow_->HasOverdueItem(now)) {
       PopItem(*overdue_flow_, /*is_admitted=*/false);
     } else {

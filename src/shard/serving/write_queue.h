@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <deque>
-#include <map>
+#include <list>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -46,7 +48,7 @@ class WriteQueue {
   }
 
   // Admits nothing for `directory` until Resume.
-  void Freeze(std::string_view directory) { GetFlow(directory).is_frozen = true; }
+  void Freeze(std::string_view directory);
   void Resume(std::string_view directory);
   bool IsFrozen(std::string_view directory) const;
 
@@ -65,7 +67,7 @@ class WriteQueue {
     bool HasOverdueItem(TimePoint now) const;
 
     std::string_view directory;  // Its key in `flows_`.
-    std::deque<Item> items;
+    std::list<Item> items;       // Most flows have one, for which a deque allocates far more.
     size_t bytes = 0;
     int64_t deficit_bytes = 0;
     TimePoint burst_start;
@@ -73,6 +75,7 @@ class WriteQueue {
     bool is_ready = false;  // It is in `ready_flows_`.
   };
 
+  const Flow* FindFlow(std::string_view directory) const;
   Flow& GetFlow(std::string_view directory);
   void MarkReady(Flow& flow);
   void PopItem(Flow& flow, bool is_admitted);
@@ -81,7 +84,8 @@ class WriteQueue {
   EventLoop& loop_;
   SpacePredicate has_log_space_;
   const size_t max_bytes_;
-  std::map<std::string, Flow, std::less<>> flows_;  // Only RunSlice erases.
+  absl::node_hash_map<std::string, Flow> flows_;  // Only RunSlice erases.
+  size_t frozen_flow_count_ = 0;
   std::deque<Flow*> ready_flows_;
   Flow* overdue_flow_ = nullptr;  // The last one that got work while it had overdue work.
   size_t bytes_ = 0;
