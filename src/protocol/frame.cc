@@ -114,8 +114,7 @@ void DecodeAttributes(ByteReader& reader, Request& request) {
   request.keeps_mtime = (flags & kKeepsMtime) != 0;
   request.replace = (flags & kReplaces) != 0;
   request.has_locations = (flags & kHasLocations) != 0;
-  request.locations.clear();
-  if (request.has_locations) DecodeLocations(reader, request.locations);
+  request.has_locations ? DecodeLocations(reader, request.locations) : request.locations.clear();
 }
 
 void AppendReadHeader(const Request& request, std::string& frame) {

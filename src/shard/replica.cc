@@ -122,10 +122,9 @@ struct Replica::Components {
     // After a restart with the clocks set back, running clients still date their writes from here.
     context.node.time.AdvanceIssueTime(header.environment.wall_time_ns / 1000);
     admission.ObserveLeaderDelay(header.queue_delay_ms * 1ms);
-    while (!reader.empty()) {
-      const auto writes = batch_reader.ReadGroup(reader, header, state);
-      if (writes.empty()) return ReportUnknownEntry("a write has an unknown encoding");
-      for (const auto& write : writes) ApplyClientWrite(write, header);
+    const auto apply_write = [&](const auto& write) { ApplyClientWrite(write, header); };
+    if (!batch_reader.VisitWrites(reader, header, state, apply_write)) {
+      ReportUnknownEntry("a write has an unknown encoding");
     }
   }
 

@@ -71,8 +71,10 @@ class EntryTree {
   // Runs Find for each of up to kMaxBatchSize `lookups`, and overlaps their cache misses.
   void FindMany(std::span<EntryLookup* const> lookups) const;
 
-  // Loads into the CPU cache what Put or Erase needs for the keys of up to kMaxBatchSize `lookups`.
-  void PrefetchLeaves(std::span<EntryLookup* const> lookups) const;
+  // Loads into the CPU cache the inner pages and the leaf indexes for the keys of up to
+  // kMaxBatchSize `lookups`. Returns the memory of each leaf, which is only for PrefetchBytes.
+  using LeafExtents = std::array<std::string_view, kMaxBatchSize>;
+  LeafExtents PrefetchLeaves(std::span<EntryLookup* const> lookups) const;
 
   // Inserts or replaces. Requires at most kMaxNameBytes and kMaxLocationCount. `position` is null,
   // or is from FindForWrite of `key`. It is ignored if the tree has changed since.

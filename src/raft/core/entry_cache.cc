@@ -5,7 +5,8 @@
 namespace ridgeway::raft {
 namespace {
 
-constexpr size_t kChunkBytes = 32 << 10;
+// With a string's terminator, the largest size that jemalloc serves from its thread cache.
+constexpr size_t kChunkBytes = (32 << 10) - 1;
 
 }  // namespace
 

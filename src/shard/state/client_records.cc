@@ -51,7 +51,10 @@ RetryRecord ClientRecords::Put(const RetryRecord& record) {
                   record.result.disposition, record.result.error, is_transaction};
   if (index == slots_.size()) {
     slots_.push_back(slot);
-  } else if (slots_[index].sequence == slot.sequence) {
+    data_.insert(data_.end(), bytes.begin(), bytes.end());
+    return GetRecord(index);
+  }
+  if (slots_[index].sequence == slot.sequence) {
     slots_[index] = slot;
   } else {
     slots_.insert(slots_.begin() + index, slot);

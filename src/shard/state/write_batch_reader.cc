@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/path.h"
+#include "base/prefetch.h"
 
 namespace ridgeway {
 namespace {
@@ -11,6 +12,10 @@ namespace {
 bool MayChangeAncestors(Operation operation) {
   return operation == Operation::kRmdir || operation == Operation::kRename ||
          operation == Operation::kRemoveTree;
+}
+
+size_t CountPaths(const Request& request) {
+  return request.operation == Operation::kRename ? 2 : 1;
 }
 
 template <typename Element>
@@ -29,9 +34,33 @@ void AddSlot(const Namespace& name_space, std::string_view path, EntrySlot& slot
 
 }  // namespace
 
-std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader& reader,
-                                                                     const WriteBatchHeader& header,
-                                                                     const ShardState& state) {
+// The CPU drops most prefetches if those of a whole group's leaves are issued at once.
+bool WriteBatchReader::VisitWrites(ByteReader& reader, const WriteBatchHeader& header,
+                                   const ShardState& state,
+                                   absl::FunctionRef<void(const Write&)> apply_write) {
+  while (!reader.empty()) {
+    const std::span<Write> writes = DecodeGroup(reader, header, state);
+    if (writes.empty()) return false;
+    PrepareWrites(writes, state);
+    bool may_be_stale = false;
+    size_t leaf_index = 0;
+    size_t path_count = 0;
+    for (Write& write : writes) {
+      path_count += CountPaths(write.request);
+      for (; leaf_index < std::min(path_count + 1, leaf_count_); ++leaf_index) {
+        PrefetchBytes(leaves_[leaf_index].data(), leaves_[leaf_index].size());
+      }
+      if (may_be_stale) write.slot.parent = {};
+      may_be_stale |= MayChangeAncestors(write.request.operation);
+      apply_write(write);
+    }
+  }
+  return true;
+}
+
+std::span<WriteBatchReader::Write> WriteBatchReader::DecodeGroup(ByteReader& reader,
+                                                                 const WriteBatchHeader& header,
+                                                                 const ShardState& state) {
   size_t count = 0;
   for (size_t path_count = 0; path_count < kMaxPathCount && !reader.empty();) {
     Write& write = writes_[count++];
@@ -41,20 +70,13 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
       return {};
     }
     write.encoded.remove_suffix(reader.remaining().size());
-    path_count += write.request.operation == Operation::kRename ? 2 : 1;
+    path_count += CountPaths(write.request);
     state.retries.PrefetchBucket(write.request.write_id.client);
     write.destination =
         header.has_destinations ? PreparedDestination::Decode(reader) : PreparedDestination();
     write.credential = header.has_credentials ? reader.ReadBytes() : std::string_view();
   }
-  const std::span<Write> writes(writes_.data(), count);
-  PrepareWrites(writes, state);
-  bool may_be_stale = false;
-  for (Write& write : writes) {
-    if (may_be_stale) write.slot.parent = {};
-    may_be_stale |= MayChangeAncestors(write.request.operation);
-  }
-  return writes;
+  return {writes_.data(), count};
 }
 
 // The steps in the retry table alternate with those in the namespace, which hide their misses.
@@ -87,7 +109,8 @@ void WriteBatchReader::PrepareWrites(std::span<Write> writes, const ShardState& 
   for (EntrySlot* slot : slots) {
     if (slot->parent.found()) lookups.push_back(slot);
   }
-  name_space.tree().PrefetchLeaves({lookups.data(), lookups.size()});
+  leaves_ = name_space.tree().PrefetchLeaves({lookups.data(), lookups.size()});
+  leaf_count_ = lookups.size();
   for (const RetryTable::Client* client : clients) client->records.PrefetchNewestRecord();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <span>
 #include <string_view>
@@ -11,8 +13,8 @@
 
 namespace ridgeway {
 
-// Decodes the writes of a log entry in groups. It resolves the parents of a group and prefetches
-// their leaves together, so that their cache misses overlap.
+// Decodes the writes of a log entry in groups. It resolves the parents of a group and finds their
+// leaves together, so that their cache misses overlap. A leaf is loaded during the previous write.
 class WriteBatchReader {
  public:
   struct Write {
@@ -24,19 +26,24 @@ class WriteBatchReader {
     std::string_view credential;  // Empty while the change feed is off.
   };
 
-  // Consumes the next writes of `reader`. The result is valid until the next call. It is empty if
-  // this release cannot decode one of them.
-  std::span<const Write> ReadGroup(ByteReader& reader, const WriteBatchHeader& header,
-                                   const ShardState& state);
+  // Consumes the writes of `reader`, and passes each to `apply_write`, which may change `state`.
+  // Returns false if this release cannot decode one of them.
+  bool VisitWrites(ByteReader& reader, const WriteBatchHeader& header, const ShardState& state,
+                   absl::FunctionRef<void(const Write&)> apply_write);
 
  private:
   // Of the paths of a group. A rename has two.
   static constexpr size_t kMaxPathCount = EntryTree::kMaxBatchSize;
 
+  // The result is empty after a failure.
+  std::span<Write> DecodeGroup(ByteReader& reader, const WriteBatchHeader& header,
+                               const ShardState& state);
   void PrepareWrites(std::span<Write> writes, const ShardState& state);
 
   std::array<Write, kMaxPathCount> writes_;
   std::array<EntrySlot, kMaxPathCount / 2> destination_slots_;  // Only for the prefetch.
+  EntryTree::LeafExtents leaves_;  // Those of the paths whose parents were found, in order.
+  size_t leaf_count_ = 0;
 };
 
 }  // namespace ridgeway

@@ -102,13 +102,15 @@ void EntryTree::FindMany(std::span<EntryLookup* const> lookups) const {
   }
 }
 
-void EntryTree::PrefetchLeaves(std::span<EntryLookup* const> lookups) const {
-  if (entry_count() == 0 || lookups.empty()) return;
+EntryTree::LeafExtents EntryTree::PrefetchLeaves(std::span<EntryLookup* const> lookups) const {
+  LeafExtents extents;
+  if (entry_count() == 0 || lookups.empty()) return extents;
   const PageTree::LeafBatch leaves = pages_.SeekMany(lookups);
   leaves[0]->PrefetchContents();  // Nothing else hides the wait for the size of the first leaf.
   for (size_t index = 0; index < lookups.size(); ++index) {
-    PrefetchBytes(leaves[index], leaves[index]->size_bytes);
+    extents[index] = {reinterpret_cast<const char*>(leaves[index]), leaves[index]->size_bytes};
   }
+  return extents;
 }
 
 void EntryTree::Put(const EntryKey& key, const StoredEntry& entry, EntryPosition* position) {

@@ -95,13 +95,12 @@ class Dataset {
 
   void ApplyBatch(ShardState& state, std::string_view batch) {
     const WriteBatchHeader header;
-    for (ByteReader reader(batch); !reader.empty();) {
-      for (const auto& write : batch_reader_.ReadGroup(reader, header, state)) {
-        const AppliedWrite applied =
-            ApplyWrite(state, write.request, header, &write.slot, {}, "training-job");
-        RIDGEWAY_CHECK(applied.partition != nullptr && applied.result->error == ErrorCode::kOk);
-      }
-    }
+    ByteReader reader(batch);
+    RIDGEWAY_CHECK(batch_reader_.VisitWrites(reader, header, state, [&](const auto& write) {
+      const AppliedWrite applied =
+          ApplyWrite(state, write.request, header, &write.slot, {}, "training-job");
+      RIDGEWAY_CHECK(applied.partition != nullptr && applied.result->error == ErrorCode::kOk);
+    }));
   }
 
   std::deque<ShardState> replicas;
