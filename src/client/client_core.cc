@@ -98,8 +98,12 @@ ClientCore::ClientCore(std::shared_ptr<CallScheduler> scheduler,
 
 Result<Call*> ClientCore::CreateCall(Operation operation, std::string_view path) {
   PrefetchState();
-  if (path.size() <= max_path_bytes_ + GetCloneStagingAllowance(operation, path) &&
-      IsCanonicalPath(path)) {
+  const auto is_staged_copy = [&] {
+    return path.size() <= max_path_bytes_ + GetCloneStagingAllowance(operation, path) &&
+           std::ranges::any_of(clone_staging_paths_,
+                               [&](const std::string& prefix) { return path.starts_with(prefix); });
+  };
+  if ((path.size() <= max_path_bytes_ || is_staged_copy()) && IsCanonicalPath(path)) {
     return CreateUncheckedCall(operation, path);
   }
   const Result<std::string> canonical_path = NormalizePath(path);

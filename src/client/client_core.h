@@ -33,6 +33,9 @@ class ClientCore {
   const std::string& garbage_fence() const { return garbage_fence_; }
   void set_garbage_fence(std::string fence) { garbage_fence_ = std::move(fence); }
 
+  // The staging directories of the running clones. Only below them may a path exceed the limit.
+  std::vector<std::string>& clone_staging_paths() { return clone_staging_paths_; }
+
   std::vector<std::shared_ptr<ChangeReader>>& change_readers() { return change_readers_; }
 
   // The number of write batches, or of lookup batches, that have not ended.
@@ -85,6 +88,7 @@ class ClientCore {
   ClientStatistics statistics_;
   Dispatcher dispatcher_;
   std::string garbage_fence_;
+  std::vector<std::string> clone_staging_paths_;
   ClusterPropertyCache cluster_properties_{dispatcher_};
   std::vector<std::shared_ptr<ChangeReader>> change_readers_;
   CallbackGuard guard_;

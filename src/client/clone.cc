@@ -157,6 +157,7 @@ class TreeCloner : public std::enable_shared_from_this<TreeCloner> {
 
   void CreateStaging() {
     has_staging_ = true;
+    client_.core().clone_staging_paths().push_back(staging_);
     scan_ = client_.Walk(source_);
     next_step_ = &TreeCloner::CompareTrees;
     client_.Mkdir(staging_, MakeMkdirOptions(root_), TrackCall([this](const Result<Entry>& entry) {
@@ -259,6 +260,7 @@ class TreeCloner : public std::enable_shared_from_this<TreeCloner> {
 
   // A seal permits the relocation of a file, and a recovery can lose a mark or a copy.
   void CompareTrees() {
+    std::erase(client_.core().clone_staging_paths(), staging_);
     const uint64_t seed = client_.core().loop().GenerateRandom();
     for (const std::string& root : {source_, staging_})
       comparisons_.push_back({root, TreeDigest(seed), client_.Walk(root)});
@@ -298,6 +300,7 @@ class TreeCloner : public std::enable_shared_from_this<TreeCloner> {
 
   void RemoveStagingAndFail(const Status& error) {
     if (!has_staging_) return Fail(error);
+    std::erase(client_.core().clone_staging_paths(), staging_);
     client_.RemoveTree(
         staging_, {.permanent = true}, [self = shared_from_this(), error](const Status& removal) {
           if (removal.code() != ErrorCode::kUnavailable &&

@@ -288,8 +288,7 @@ def test_clone_of_paths_at_the_length_limit(cluster, tmp_path):
 @pytest.mark.parametrize("suffix", [
     "/notes.ridgeway-clone-x", "/.ridgeway-clone-x/file", "/.ridgeway-clone-" + 25 * "a" + "/file",
     "/.ridgeway-clone-01234567-0123456789abcdef",
-    pytest.param("/.ridgeway-clone-01234567-0123456789abcdef/file", marks=pytest.mark.xfail(
-        strict=True, reason="a shard cannot tell an exact staging name from a clone's"))])
+    "/.ridgeway-clone-01234567-0123456789abcdef/file"])
 def test_path_that_resembles_a_staging_path_has_the_usual_limit(cluster, tmp_path, suffix):
     with ridgeway.Client(cluster.issue_config(tmp_path, "team", "--write", "/")) as team_client:
         parent = "/similar" + 16 * ("/" + 250 * "d")
