@@ -10,7 +10,7 @@ Found by a model as tester.
 
 **Cost.** One failed `open` for each such replica and pass.
 
-**Still open.** A snapshot names no cluster. So the start loads a foreign one that arrived while the node was stopped, or after the last check before a crash. The check also passes one between a cancelled write or reception, which may have published its own file, and the next snapshot.
+**Open at the time,** and [fixed later](start-loads-a-foreign-snapshot.md). A snapshot named no cluster. So the start loads a foreign one that arrived while the node was stopped, or after the last check before a crash. The check also passes one between a cancelled write or reception, which may have published its own file, and the next snapshot.
 The cluster's id in the header would close all three. We did not try that: it changes a format that nodes also send to each other, too late before the release to test it with mixed versions.
 
-**Tests.** `CheckRepairsASnapshotThatWasAddedToAReplicaWithoutOne`, `GracefulStopRepairsASnapshotThatWasAddedToAReplicaWithoutOne`, and the expected failure `KnownIssueStartRefusesASnapshotOfAnotherCluster`.
+**Tests.** `CheckRepairsASnapshotThatWasAddedToAReplicaWithoutOne`, `GracefulStopRepairsASnapshotThatWasAddedToAReplicaWithoutOne`.

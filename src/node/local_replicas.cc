@@ -77,8 +77,10 @@ Status LocalReplicas::Open(raft::Transport& transport, std::string log_owner) {
   const NodeOptions& options = dependencies_.options;
   SharedLogOptions log_options = options.log;
   log_options.owner = std::move(log_owner);
+  raft::Options raft_options = options.raft;
+  raft_options.cluster_id = dependencies_.controller_context.cluster.id();
   auto host = raft::Host::Open(runtime_.loop, runtime_.file_system, transport, *this,
-                               {.node = local_node_, .raft = options.raft, .log = log_options});
+                               {.node = local_node_, .raft = raft_options, .log = log_options});
   if (!host.ok()) return host.status();
   host_ = *std::move(host);
   host_->Start();

@@ -40,8 +40,13 @@ constexpr Duration kMaxFaultySendingTime = 10s;
 // A snapshot on an idle disk delays nothing, and shortens the next restart.
 constexpr double kIdleRatioDivisor = 8;
 
-// Fails with corruption unless the log of `state` can continue from a snapshot file at `position`.
-Status CheckLoadedPosition(const ReplicaState& state, LogPosition position) {
+// Fails with corruption unless the log of `state` can continue from a snapshot file with `header`.
+Status CheckLoadedHeader(const ReplicaState& state, const SnapshotHeader& header) {
+  if (header.IsOfOtherCluster(state.options.cluster_id)) {
+    return Status(ErrorCode::kCorruption,
+                  fmt::format("the snapshot belongs to cluster {:016x}", header.cluster_id));
+  }
+  const LogPosition position = header.position;
   if (position.index < state.log.GetBase().index) {
     return Status(ErrorCode::kCorruption, "the snapshot is older than the base of the log");
   }
@@ -119,8 +124,8 @@ std::optional<FileCheck> ReplicaSnapshots::CreateFileCheck() {
         0, std::bind_front(VerifyNoSnapshotExists, std::ref(host_.file_system), state_.group),
         std::move(report_failure)};
   }
-  SnapshotVerifier verifier(host_.file_system, state_.group, state_.log.GetBase().index,
-                            file_header_->position);
+  SnapshotVerifier verifier(host_.file_system, host_.options.cluster_id, state_.group,
+                            state_.log.GetBase().index, file_header_->position);
   return FileCheck{store_.GetFileBytes(),
                    std::bind_front(&SnapshotVerifier::VerifyNextBlocks, std::move(verifier)),
                    std::move(report_failure)};
@@ -129,12 +134,13 @@ std::optional<FileCheck> ReplicaSnapshots::CreateFileCheck() {
 void ReplicaSnapshots::MarkFileDamaged(const Status& cause) {
   file_header_.reset();
   is_file_damaged_ = true;
+  is_file_unloadable_ = cause.code() == ErrorCode::kCorruption;
   host_.log->GetDamageRegistry().RecordDamage(GetSnapshotFileName(state_.group), cause);
 }
 
 void ReplicaSnapshots::SetIntactFile(const SnapshotHeader& header) {
   file_header_ = header;
-  is_file_damaged_ = is_repair_approved_ = false;
+  is_file_damaged_ = is_file_unloadable_ = is_repair_approved_ = false;
   host_.log->GetDamageRegistry().RecordRepair(GetSnapshotFileName(state_.group));
 }
 
@@ -487,7 +493,7 @@ bool ReplicaSnapshots::HasMemoryForState(uint64_t state_bytes) const {
 }
 
 void ReplicaSnapshots::OnSnapshotLoaded(const Status& status, SnapshotImage& image) {
-  Status outcome = status.ok() ? CheckLoadedPosition(state_, image.GetHeader().position) : status;
+  Status outcome = status.ok() ? CheckLoadedHeader(state_, image.GetHeader()) : status;
   if (outcome.ok()) outcome = Install(image);
   if (!outcome.ok()) HandleLoadFailure(outcome);
   on_changed_();
@@ -589,6 +595,13 @@ void ReplicaSnapshots::OnSnapshotFailed(const Status& error) {
   spdlog::warn("event=snapshot_write_failed group={} error=[{}]", state_.group, error.ToString());
   next_write_time_ = host_.loop.Now() + kWriteRetryDelay;
   if (!is_repair_approved_ && !is_file_damaged_) return;
+  // A start treats a missing file as it does a corrupt one, whose space fits its replacement.
+  if (is_repair_approved_ && error.code() == ErrorCode::kNoSpace &&
+      std::exchange(is_file_unloadable_, false)) {
+    RIDGEWAY_COVER("raft.corrupt_snapshot_removed");
+    store_.RemoveFile();
+    next_write_time_ = {};
+  }
   // The program that has filled the disk may take the freed space during a delay.
   host_.log->GetDamageRegistry().RecordRepairFailure(
       error, std::max(GetStateBytes(), store_.GetFileBytes()),
@@ -603,7 +616,9 @@ SnapshotHeader ReplicaSnapshots::DescribeAppliedState() const {
   const LogIndex index = state_.conditions.applied_index;
   MembershipRecord membership = state_.log.GetMembershipAt(index);
   membership.term_boundaries = state_.ListTermBoundaries(index);
-  return {state_.group, state_.log.GetPosition(index), std::move(membership)};
+  const bool names_cluster = host_.handler.GetFeatureVersion() >= kSnapshotClusterFeatureVersion;
+  return {state_.group, state_.log.GetPosition(index), std::move(membership),
+          names_cluster ? host_.options.cluster_id : 0};
 }
 
 Status ReplicaSnapshots::Install(SnapshotImage& image) {

@@ -164,6 +164,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   std::set<NodeId> file_recipients_;           // Their last transfer pinned too much memory.
 
   bool is_file_damaged_ = false;
+  bool is_file_unloadable_ = false;  // The damaged file exists, and no further read can succeed.
   bool is_repair_approved_ = false;
 
   struct PendingPin {

@@ -6,6 +6,7 @@ namespace ridgeway::raft {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersionWithCluster = 2;
 
 }  // namespace
 
@@ -15,7 +16,8 @@ std::string GetSnapshotFileName(GroupId group) {
 
 std::string EncodeSnapshotHeader(const SnapshotHeader& header) {
   std::string bytes;
-  AppendFixed(kFormatVersion, bytes);
+  AppendFixed(header.cluster_id == 0 ? kFormatVersion : kFormatVersionWithCluster, bytes);
+  if (header.cluster_id != 0) AppendFixed(header.cluster_id, bytes);
   AppendFixed(header.group, bytes);
   AppendPosition(header.position, bytes);
   AppendMembershipRecord(header.membership, bytes);
@@ -24,10 +26,13 @@ std::string EncodeSnapshotHeader(const SnapshotHeader& header) {
 
 std::optional<SnapshotHeader> DecodeSnapshotHeader(std::string_view bytes, GroupId expected_group) {
   ByteReader reader(bytes);
-  if (reader.ReadFixed<uint8_t>() != kFormatVersion) return std::nullopt;
+  const auto version = reader.ReadFixed<uint8_t>();
+  if (version != kFormatVersion && version != kFormatVersionWithCluster) return std::nullopt;
+  const uint64_t cluster_id = version == kFormatVersion ? 0 : reader.ReadFixed<uint64_t>();
   SnapshotHeader header{.group = reader.ReadFixed<GroupId>(),
                         .position = ReadPosition(reader),
-                        .membership = ReadMembershipRecord(reader)};
+                        .membership = ReadMembershipRecord(reader),
+                        .cluster_id = cluster_id};
   if (!reader.ok() || !reader.empty() || header.group != expected_group ||
       header.membership.membership.voters.empty()) {
     return std::nullopt;

@@ -36,6 +36,8 @@ Status SnapshotVerifier::OpenReader() {
                   fmt::format("{} is no snapshot of group {} at index {} or later", name, group_,
                               min_index_));
   }
+  if (header->IsOfOtherCluster(cluster_id_))
+    return Status(ErrorCode::kCorruption, name + " belongs to another cluster");
   has_expected_position_ = header->position == expected_position_;
   reader_ = std::move(reader);
   return {};

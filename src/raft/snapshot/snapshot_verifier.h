@@ -11,9 +11,10 @@ namespace ridgeway::raft {
 class SnapshotVerifier {
  public:
   // The file must cover the log up to `min_index`.
-  SnapshotVerifier(FileSystem& file_system, GroupId group, LogIndex min_index,
+  SnapshotVerifier(FileSystem& file_system, uint64_t cluster_id, GroupId group, LogIndex min_index,
                    LogPosition expected_position)
       : file_system_(file_system),
+        cluster_id_(cluster_id),
         group_(group),
         min_index_(min_index),
         expected_position_(expected_position) {}
@@ -26,6 +27,7 @@ class SnapshotVerifier {
   Status OpenReader();
 
   FileSystem& file_system_;
+  uint64_t cluster_id_;
   GroupId group_;
   LogIndex min_index_;
   LogPosition expected_position_;

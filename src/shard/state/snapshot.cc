@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/name_hash.h"
+#include "namespace/garbage_queue.h"
 #include "shard/cut/audit.h"
 #include "shard/state/shard_image.h"
 
@@ -87,6 +89,28 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
   bool is_first_block_ = true;
 };
 
+// Each cluster draws its own `hash_seed`, so the keys identify the cluster of a snapshot in every
+// format. Tests several entries, so that one damaged key does not decide.
+bool HasKeysOfOtherCluster(const EntryTree& tree, uint64_t hash_seed) {
+  constexpr int kSampleCount = 16;
+  int mismatch_count = 0;
+  bool has_match = false;
+  // Each scan ends at a record of the garbage queue, and the next one skips that directory key.
+  for (std::optional<DirectoryKey> next = 0; next;) {
+    const EntryKey first{*std::exchange(next, std::nullopt)};
+    const auto test_entry = [&](const EntryKey& key, const StoredEntry&) {
+      if (GarbageQueue::IsRecordKey(key)) {
+        next = key.directory + 1;
+        return false;
+      }
+      has_match = key.hash == HashName(hash_seed, key.name);
+      return !has_match && ++mismatch_count < kSampleCount;
+    };
+    tree.ScanAll(test_entry, first);
+  }
+  return !has_match && mismatch_count > 0;
+}
+
 class ShardSnapshotLoader final : public raft::SnapshotLoader {
  public:
   ShardSnapshotLoader(ShardState& state, std::function<void()> on_installed)
@@ -130,7 +154,11 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     if (!metadata_.has_space()) {
       return Status(ErrorCode::kCorruption, "the shard snapshot has no metadata block");
     }
-    ReplaceState(metadata_, tree_loader_.Finish(), std::move(retries_));
+    const EntryTree tree = tree_loader_.Finish();
+    if (HasKeysOfOtherCluster(tree, state_.name_space.hash_seed())) {
+      return Status(ErrorCode::kCorruption, "the shard snapshot has the keys of another cluster");
+    }
+    ReplaceState(metadata_, tree, std::move(retries_));
     return {};
   }
 

@@ -19,16 +19,22 @@ constexpr Duration kScrubInterval = 2s;
 
 class ScrubTest : public ClusterFixture {
  protected:
+  void StartEmptyCluster(Duration scrub_interval, size_t node_count, size_t domain_count) {
+    StartCluster(
+        {.node_count = node_count,
+         .domain_count = domain_count,
+         .configure_node = [=, version = newest_feature_version_](size_t, NodeOptions& options) {
+           options.feature_versions.newest = version;
+           options.scrub_interval = scrub_interval;
+           options.raft.min_snapshot_log_bytes = 4 << 10;
+           options.log.segment_bytes = 256 << 10;
+         }});
+  }
+
   // Each shard gets a snapshot, and later entries in the log.
   void StartFilledCluster(Duration scrub_interval = 1h, size_t node_count = 3,
                           size_t domain_count = 0) {
-    StartCluster({.node_count = node_count,
-                  .domain_count = domain_count,
-                  .configure_node = [=](size_t, NodeOptions& options) {
-                    options.scrub_interval = scrub_interval;
-                    options.raft.min_snapshot_log_bytes = 4 << 10;
-                    options.log.segment_bytes = 256 << 10;
-                  }});
+    StartEmptyCluster(scrub_interval, node_count, domain_count);
     FillAllShards("/a");
     FillAllShards("/b");
     ASSERT_TRUE(cluster_->WaitUntilSettled());
@@ -140,16 +146,49 @@ class ScrubTest : public ClusterFixture {
     }
   }
 
-  // Starts a cluster whose first shard has /file and no snapshot. Returns that shard's snapshot of
-  // another cluster, which lies beyond the log.
-  std::string StartClusterAndCreateForeignSnapshot() {
-    StartFilledCluster();
+  void CreateFilesWithManyLocations(int file_count) {
+    for (int index = 0; index < file_count; ++index) {
+      CreateOptions options;
+      for (int count = 0; count < 500; ++count)
+        options.locations.push_back({1, simulator_.GetRandom().Generate()});
+      const std::string path = fmt::format("/{}", index);
+      ASSERT_EQ(Await([&](auto done) { client_->Create(path, options, done); }), ErrorCode::kOk);
+    }
+  }
+
+  // Replaces the cluster with one whose first shard has /file and no snapshot. Returns that shard's
+  // snapshot of the former cluster, which lies beyond the log.
+  std::string ReplaceClusterAndKeepSnapshot() {
     std::string contents =
         *OpenFile(0, "snapshot-1")->Read(0, *OpenFile(0, "snapshot-1")->GetSize());
     for (size_t index = 0; index < 3; ++index) cluster_->GetMachine(index).Kill();
     StartCluster({});
     EXPECT_EQ(Create("/file"), ErrorCode::kOk);
     return contents;
+  }
+
+  std::string StartClusterAndCreateForeignSnapshot() {
+    StartFilledCluster();
+    return ReplaceClusterAndKeepSnapshot();
+  }
+
+  std::string StartClusterAndCreateEmptyForeignSnapshot() {
+    StartEmptyCluster(1h, /*node_count=*/3, /*domain_count=*/0);
+    for (int count = 0; count < 200; ++count) EXPECT_EQ(Create("/a/b"), ErrorCode::kNotFound);
+    simulator_.RunFor(5s);
+    return ReplaceClusterAndKeepSnapshot();
+  }
+
+  void RestartWithAddedSnapshot(const std::string& contents) {
+    StopAllNodes();
+    AddSnapshotToEachNode(contents);
+    for (size_t index = 0; index < 3; ++index) cluster_->StartNode(index);
+  }
+
+  void ExpectStartToRefuseSnapshot(const std::string& contents) {
+    RestartWithAddedSnapshot(contents);
+    EXPECT_EQ(Lookup("/file"), ErrorCode::kOk);
+    EXPECT_EQ(Lookup("/a"), ErrorCode::kNotFound);
   }
 
   void AddSnapshotToEachNode(const std::string& contents) {
@@ -162,8 +201,8 @@ class ScrubTest : public ClusterFixture {
   }
 
   void StopAllNodes() {
-    for (size_t index = 0; index < 3; ++index) cluster_->StopNode(index);
-    for (size_t index = 0; index < 3; ++index) {
+    for (size_t index = 0; index < cluster_->GetNodeCount(); ++index) cluster_->StopNode(index);
+    for (size_t index = 0; index < cluster_->GetNodeCount(); ++index) {
       ASSERT_TRUE(
           simulator_.RunUntil([&] { return !cluster_->GetMachine(index).IsRunning(); }, 15s));
     }
@@ -179,6 +218,7 @@ class ScrubTest : public ClusterFixture {
     });
   }
 
+  uint32_t newest_feature_version_ = kFeatureVersion;  // Of StartEmptyCluster.
   uint64_t request_id_ = 0;
   bool is_writing_ = true;
   size_t write_count_ = 0;
@@ -364,13 +404,7 @@ TEST_P(ScrubTest, GracefulStopAbandonsAnImpossibleRepair) {
 // Both the pass and the write of the snapshot take longer than the timeout for their progress.
 TEST_P(ScrubTest, GracefulStopCompletesASlowRepair) {
   StartFilledCluster(1h, /*node_count=*/1);
-  for (int index = 0; index < 1000; ++index) {
-    CreateOptions options;
-    for (int count = 0; count < 500; ++count)
-      options.locations.push_back({1, simulator_.GetRandom().Generate()});
-    ASSERT_EQ(Await([&](auto done) { client_->Create(fmt::format("/{}", index), options, done); }),
-              ErrorCode::kOk);
-  }
+  CreateFilesWithManyLocations(/*file_count=*/1000);
   simulator_.RunFor(10s);
   GetDisk(0).FlipBit("snapshot-1", *OpenFile(0, "snapshot-1")->GetSize() - 20);
   GetDisk(0).GetConditions().min_latency = GetDisk(0).GetConditions().max_latency = 3s;
@@ -468,13 +502,48 @@ TEST_P(ScrubTest, CheckOfARemovedReplicaDoesNotReportTheSnapshotOfItsSuccessor) 
   EXPECT_THAT(GetMetrics(0).disk_damage.damaged_files(), IsEmpty());
 }
 
+TEST_P(ScrubTest, StartRefusesASnapshotOfAnotherCluster) {
+  ExpectStartToRefuseSnapshot(StartClusterAndCreateForeignSnapshot());
+}
+
+TEST_P(ScrubTest, StartRefusesASnapshotOfAnotherClusterInTheFormatOfEarlierReleases) {
+  newest_feature_version_ = 6;
+  ExpectStartToRefuseSnapshot(StartClusterAndCreateForeignSnapshot());
+}
+
+// It has no keys, so only its header identifies the cluster.
+TEST_P(ScrubTest, StartRefusesASnapshotOfAnotherClustersEmptyShard) {
+  ExpectStartToRefuseSnapshot(StartClusterAndCreateEmptyForeignSnapshot());
+}
+
 // An expected failure, for the known issues in README.md.
-TEST_P(ScrubTest, KnownIssueStartRefusesASnapshotOfAnotherCluster) {
-  const std::string contents = StartClusterAndCreateForeignSnapshot();
-  StopAllNodes();
-  AddSnapshotToEachNode(contents);
-  for (size_t index = 0; index < 3; ++index) cluster_->StartNode(index);
+TEST_P(ScrubTest, KnownIssueStartRefusesAnEmptyForeignSnapshotInTheFormatOfEarlierReleases) {
+  newest_feature_version_ = 6;
+  RestartWithAddedSnapshot(StartClusterAndCreateEmptyForeignSnapshot());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Lookup("/file"), ErrorCode::kOk), "Lookup");
+}
+
+TEST_P(ScrubTest, RepairOnAFullDiskUsesTheSpaceOfTheCorruptSnapshot) {
+  constexpr uint64_t kReserveBytes = 1 << 20;
+  StartCluster({.node_count = 1, .configure_node = [](size_t, NodeOptions& options) {
+                  options.raft.min_snapshot_log_bytes = 4 << 10;
+                  options.log.segment_bytes = 256 << 10;
+                  options.log.reserve_bytes = kReserveBytes;
+                }});
+  CreateFilesWithManyLocations(/*file_count=*/400);
+  simulator_.RunFor(10s);
+  ASSERT_GT(*OpenFile(0, "snapshot-1")->GetSize(), kReserveBytes);
+  // The replacement of a snapshot that covers the whole log is no larger.
+  FlipBits(0, "snapshot-1");
+  ExpectRepair(0);
+  simulator_.RunFor(10s);
+  GetDisk(0).GetConditions().capacity_bytes = GetDisk(0).GetUsedBytes();
+  FlipBits(0, "snapshot-1");
+  StopAllNodes();
+  EXPECT_THAT(cluster_->GetStopErrors(), IsEmpty());
+  GetDisk(0).GetConditions() = {};
+  cluster_->StartNode(0);
+  EXPECT_EQ(Lookup("/399"), ErrorCode::kOk);
 }
 
 // An expected failure, for the known issues in README.md.
