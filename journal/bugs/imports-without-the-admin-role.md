@@ -32,7 +32,7 @@ A scan of the live tree was rejected: a rename or a migration can move a file be
 A count of shared files would need each migrated leaf decoded, which `PutBatch` avoids. But the question is only whether the *cluster* has any. So a shard sets a flag at its first write of a shared file, and never clears it.
 A recovered shard may have lost that write, and always reports the flag. It starts the guard with the queue off, and without it no import or restore scans for shared files.
 
-If the queue was never enabled and all shards with the flag are down, the import has no guard. Waiting for every shard would stop the imports of all clusters that have no clones. It is a known issue.
+If the queue was never enabled and all shards with the flag are down, the import has no guard. Waiting for every shard would stop the imports of all clusters that have no clones. It was a known issue, until we [accepted that cost](import-misses-a-shared-file-on-a-down-shard.md).
 
 ## The trash
 

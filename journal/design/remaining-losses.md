@@ -13,6 +13,9 @@ The only intact copy is in memory, so a crash loses it whatever the node does. T
 A longer limit in the unit would hold up each shutdown of a host with a full or failed disk, where the repair cannot succeed, and the peers nearly always have the data. A loss needs damage on most of a shard's disks, no room to repair it, and a stop
 of all those nodes against the warning of `status`. `KnownIssueGracefulStopOfAllNodesWithoutSpaceForTheRepairLosesNothing` shows it.
 
+Since 0.3.1 a stop has no time limit while it makes progress, and a repair [reuses the space of a corrupt snapshot](../bugs/full-disk-blocks-the-repair-of-a-snapshot.md). What is left is a disk that takes less than the state: it is overfull, has failed, or the state has outgrown the old file and the reserve.
+No durable copy can then exist on that node. It could refuse to exit unless a peer has intact files. But a stop of all nodes would then never end, and the shutdown that follows it loses the same memory. Exiting with 1 and the file's name is the contract.
+
 ## A directory that enters a quota just before an outage
 
 [An earlier entry](../bugs/quota-admits-directories-without-its-shard.md) has the argument. A healthy quota admits a directory of any size while it is below its limit. So the same creates before the same rename reach the same usage with no fault at all,
@@ -48,7 +51,7 @@ A fresh location and one that was freed before a shard's last 32,768 deliveries 
 | Refuse each import once a shard has forgotten anything | Every import into a cluster in use would need `--accept-freed-data`, which also ends the exact check |
 | A date in an export | It covers no CSV file or catalog, and makes exports of equal trees differ. `backup` and `restore` are that format, and refuse by age |
 
-The storage server knows whether the object exists; Ridgeway never talks to it. `test_import_refuses_a_location_that_was_delivered_long_ago` stays an expected failure.
+The storage server knows whether the object exists; Ridgeway never talks to it. So no exact check exists. The import now [requires a date](../bugs/import-of-a-forgotten-delivery.md) that is later than the forgotten releases, which leaves only the inputs whose date is wrong.
 
 ### Restores and recoveries below feature version 6
 

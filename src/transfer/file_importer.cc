@@ -6,6 +6,7 @@
 #include "client/blocking_driver.h"
 #include "client/client_core.h"
 #include "namespace/garbage_queue.h"
+#include "transfer/forgotten_deliveries.h"
 #include "transfer/location_states.h"
 #include "transfer/rounded_ids.h"
 
@@ -67,9 +68,10 @@ void VerifyExistingFiles(Client& client, std::span<const EntryRecord* const> rec
                          const ImportOptions& options, ImportTracker& tracker) {
   const std::vector<Result<Entry>> entries = LookUpFiles(client, records);
   for (size_t index = 0; index < records.size(); ++index) {
-    const Status status = entries[index].ok()
-                              ? CheckIdentical(*records[index], *entries[index], options)
-                              : entries[index].status();
+    Status status = entries[index].ok() ? CheckIdentical(*records[index], *entries[index], options)
+                                        : entries[index].status();
+    if (status.code() == ErrorCode::kNotFound && MayHaveForgottenLocation(*records[index], options))
+      status = MakeForgottenLocationError(*records[index]);
     if (status.ok()) {
       MarkLocationsWritten(*records[index], options);
       ++tracker.existing_file_count;
@@ -109,8 +111,12 @@ BatchResults WriteUnderFence(Client& client, const ImportOptions& options, size_
   }
 }
 
-void CreateFiles(Client& client, std::span<const EntryRecord* const> records,
+void CreateFiles(Client& client, std::span<const EntryRecord* const> all_records,
                  const ImportOptions& options, ImportTracker& tracker) {
+  std::vector<const EntryRecord*> records;
+  std::vector<const EntryRecord*> existing_records;  // Or those that are an error otherwise.
+  for (const EntryRecord* record : all_records)
+    (MayHaveForgottenLocation(*record, options) ? existing_records : records).push_back(record);
   const auto create_files = [&](std::span<const size_t> indexes) {
     std::vector<NewFile> files;
     files.reserve(indexes.size());
@@ -123,7 +129,6 @@ void CreateFiles(Client& client, std::span<const EntryRecord* const> records,
     return client.CreateMany(std::move(files));
   };
   const BatchResults results = WriteUnderFence(client, options, records.size(), create_files);
-  std::vector<const EntryRecord*> existing_records;
   uint64_t created_count = 0;
   for (size_t index = 0; index < records.size(); ++index) {
     options.on_write_result(*records[index], results[index].code());
@@ -195,10 +200,13 @@ BatchResults SendUpdates(Client& client, std::span<const PlannedUpdate> updates,
 
 // Fails unless an update can make `entry` equal to `record`, from which it has `difference`.
 Status CheckIsUpdatable(const EntryRecord& record, const Entry& entry, const Status& difference,
-                        const LocationStates& locations) {
+                        const ImportOptions& options) {
   if (HasOtherKind(record, entry) || record.if_version.value_or(entry.version) != entry.version)
     return difference;
-  return locations.CheckAddedLocations(SubtractLocations(record.locations, entry.locations));
+  const std::vector<Location> added = SubtractLocations(record.locations, entry.locations);
+  if (!added.empty() && MayHaveForgottenLocation(record, options))
+    return MakeForgottenLocationError(record);
+  return options.locations->CheckAddedLocations(added);
 }
 
 bool CanReleaseLocations(const EntryRecord& record, const Entry& entry,
@@ -230,7 +238,7 @@ std::vector<const EntryRecord*> UpdateFiles(Client& client,
       continue;
     }
     const Status difference = status.ok() ? CheckIdentical(record, *entry, options) : Status();
-    if (!difference.ok()) status = CheckIsUpdatable(record, *entry, difference, *options.locations);
+    if (!difference.ok()) status = CheckIsUpdatable(record, *entry, difference, options);
     if (!status.ok()) {
       tracker.AddRecordFailure(record, status);
     } else if (difference.ok()) {

@@ -49,22 +49,30 @@ Result<GuardKind> ChooseGarbageGuard(Session& session) {
   if (is_restricted) queues = PollGarbageQueues(session, is_restricted);
   // The credential has no write grant, or the node runs a release up to 0.3.0.
   if (queues.code() == ErrorCode::kPermissionDenied) return GuardKind::kNone;
-  // Each shard with a partition has the settings.
-  if (queues.ok() && std::ranges::none_of(*queues, &pb::GarbageReply::has_partitions))
-    queues = is_restricted ? DescribeRestrictedQueues(session) : DescribeGarbageQueues(session);
   RIDGEWAY_RETURN_IF_ERROR(queues.status());
+  const auto serves_restricted_requests = [](const pb::GarbageReply& queue) {
+    return queue.feature_version() >= kRestrictedRequestFeatureVersion;
+  };
+  // A leader of an earlier release never answers a restricted request.
+  if (is_restricted && std::ranges::any_of(*queues, &pb::GarbageReply::has_partitions) &&
+      std::ranges::none_of(*queues, serves_restricted_requests)) {
+    return GuardKind::kNone;
+  }
+  // A shard that does not answer may have the only shared files.
+  if (std::ranges::any_of(*queues, &pb::GarbageReply::error)) {
+    queues = is_restricted ? DescribeRestrictedQueues(session) : DescribeGarbageQueues(session);
+    RIDGEWAY_RETURN_IF_ERROR(
+        AddContext("the import needs every shard to check its locations", queues.status()));
+  }
   const bool may_free_data = GetNewestSettings(*queues).version() > 0 &&
                              std::ranges::any_of(*queues, [](const pb::GarbageReply& queue) {
-                               return queue.error() != 0 || MayDeliverLocations(queue) ||
+                               return MayDeliverLocations(queue) ||
                                       queue.header().deliverable_end() > 0 ||
                                       queue.candidate_count() > 0;
                              });
   if (!may_free_data && std::ranges::none_of(*queues, &pb::GarbageReply::may_have_shared_files))
     return GuardKind::kNone;
   if (!is_restricted) return GuardKind::kSuspension;
-  const auto serves_restricted_requests = [](const pb::GarbageReply& queue) {
-    return queue.feature_version() >= kRestrictedRequestFeatureVersion;
-  };
   return std::ranges::any_of(*queues, serves_restricted_requests) ? GuardKind::kReadOnly
                                                                   : GuardKind::kNone;
 }

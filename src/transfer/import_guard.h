@@ -22,7 +22,7 @@ enum class GuardKind : uint8_t {
   kReadOnly,    // The credential lacks the admin role. See RunUnderReadOnlyGuard.
 };
 
-// Does not need every shard.
+// Needs every shard.
 Result<GuardKind> ChooseGarbageGuard(Session& session);
 
 // Suspends the delivery. Each location of `input` that a shard is known to have delivered is a

@@ -65,7 +65,10 @@ Result<std::unique_ptr<ImportSource>> ImportSource::MakeRereadable(
   // Standard input may start in the middle of its file.
   if (source->size_bytes() > 0 && path != "-") return source;
   RIDGEWAY_ASSIGN_OR_RETURN(copy, CopyToTemporaryFile(fileno(source->file_.get()), path));
-  return OpenFile(GetDescriptorPath(copy.get()), source->reader_.options());
+  RIDGEWAY_ASSIGN_OR_RETURN(result,
+                            OpenFile(GetDescriptorPath(copy.get()), source->reader_.options()));
+  result->mtime_ns_ = source->mtime_ns_;
+  return std::move(result);
 }
 
 Result<std::unique_ptr<ImportSource>> ImportSource::Reopen() const {
@@ -81,8 +84,11 @@ Result<std::unique_ptr<ImportSource>> ImportSource::OpenFile(const std::string& 
     return MakeFileError("open", path, errno);
   }
   if (S_ISDIR(attributes.st_mode)) return MakeFileError("read", path, EISDIR);
-  return std::unique_ptr<ImportSource>(new ImportSource(
+  std::unique_ptr<ImportSource> source(new ImportSource(
       std::move(file), S_ISREG(attributes.st_mode) ? attributes.st_size : 0, std::move(options)));
+  if (S_ISREG(attributes.st_mode))
+    source->mtime_ns_ = attributes.st_mtim.tv_sec * 1'000'000'000 + attributes.st_mtim.tv_nsec;
+  return source;
 }
 
 ImportSource::ImportSource(File file, uint64_t size_bytes, ParseOptions options)

@@ -42,6 +42,9 @@ class ImportSource final : public RecordSource {
   // 0 unless the input is a regular file.
   uint64_t size_bytes() const override { return size_bytes_; }
 
+  // When the input was last written. Absent unless the original is a regular file.
+  std::optional<int64_t> mtime_ns() const { return mtime_ns_; }
+
   // Covers each directory record, in a separate pass. Empty if the input cannot be read twice.
   DirectoryTimes ScanDirectoryTimes() const override;
 
@@ -55,6 +58,7 @@ class ImportSource final : public RecordSource {
 
   File file_;
   uint64_t size_bytes_;
+  std::optional<int64_t> mtime_ns_;
   RecordReader reader_;
   absl::flat_hash_set<size_t> long_directory_hashes_;  // Of those that may have such a child.
 };

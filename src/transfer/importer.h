@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/host_resources.h"
@@ -25,6 +26,10 @@ struct ImportOptions {
   bool removes_absent_attributes = false;  // Without `update`, such attributes are a difference.
   // A directory that exists at this path keeps its own attributes, which are no difference.
   std::string destination_path;
+
+  // If it is set, a line gives a file a location only if it has a version or a later mtime_ns. See
+  // FindForgottenReleaseTimeNs.
+  std::optional<int64_t> forgotten_release_time_ns;
 
   // Returns the garbage fence for the next batch of writes, which may be empty. Its argument is
   // empty, or a fence with which writes have got version_mismatch; those are repeated if the result

@@ -4,6 +4,7 @@
 #include "base/path.h"
 #include "cli/commands/commands.h"
 #include "transfer/entry_json.h"
+#include "transfer/forgotten_deliveries.h"
 #include "transfer/import_guard.h"
 #include "transfer/import_source.h"
 #include "transfer/import_tracker.h"
@@ -109,7 +110,12 @@ Result<ImportSummary> ImportIndexedInput(Session& session, const ClientConfig& c
         CheckTrashHasNoLocation(session, locations, guard == GuardKind::kReadOnly));
   }
   std::optional<ImportSummary> summary;
-  const auto write_entries = [&](const ImportOptions& guarded_options) -> Status {
+  const auto write_entries = [&](ImportOptions guarded_options) -> Status {
+    if (!arguments.accepts_freed_data) {
+      RIDGEWAY_ASSIGN_OR_RETURN(
+          time_ns, FindForgottenReleaseTimeNs(session, source, guard == GuardKind::kReadOnly));
+      guarded_options.forgotten_release_time_ns = time_ns;
+    }
     RIDGEWAY_RETURN_IF_ERROR(RenameConflictingEntries(*client, *plan));
     RIDGEWAY_ASSIGN_OR_RETURN(imported, ImportEntries(config, source, guarded_options));
     summary = std::move(imported);

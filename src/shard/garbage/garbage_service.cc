@@ -286,6 +286,12 @@ pb::GarbageReply GarbageService::DescribeQueue() const {
   reply.set_may_have_shared_files(name_space.tree().may_have_shared_files() ||
                                   context_.state.recovery.incarnation() > 0);
   reply.set_feature_version(context_.state.feature_version);
+  const int64_t forgotten_time_us = std::max(queue().GetForgottenReleaseTimeUs(),
+                                             context_.state.recovery.forgotten_release_time_us());
+  if (forgotten_time_us != 0) {
+    const int64_t now_us = context_.node.time.GetIssueTimeUs(context_.loop.Now());
+    reply.set_forgotten_release_age_us(now_us - std::min(now_us, forgotten_time_us));
+  }
   reply.set_has_partitions(name_space.partitions().size() > 0 || name_space.HasTrash());
   reply.set_max_known_shard(FindMaxKnownShard(context_));
   reply.set_incarnation(context_.state.recovery.incarnation());

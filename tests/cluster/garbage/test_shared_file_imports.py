@@ -6,7 +6,6 @@ import signal
 import pytest
 
 from disaster import Disaster
-from expected_failure import convert_setup_assertions
 from local_cluster import wait_until
 from test_clones import client, cluster, remove_version
 from test_garbage import create_files, drain_garbage
@@ -81,15 +80,15 @@ def test_recovery_restores_lost_marks_if_the_queue_was_never_enabled(create_clus
     assert [entry.is_shared for entry in client.list("/lost/v1")] == [True] * 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other shard knows of the mark")
-def test_import_fails_or_marks_a_file_while_its_other_owner_is_unavailable(create_cluster):
-    with convert_setup_assertions():
-        disaster = Disaster(create_cluster(node_count=5))
-        disaster.client.create("/lost/shared", locations=[(7, 1)], shared=True)
-        disaster.lose_majority()
-    result = disaster.cluster.run("import", "-", "--timeout", 60, expected_status=None,
+def test_import_fails_while_the_other_owner_of_a_shared_file_is_unavailable(create_cluster):
+    disaster = Disaster(create_cluster(node_count=5))
+    disaster.client.create("/lost/shared", locations=[(7, 1)], shared=True)
+    disaster.lose_majority()
+    result = disaster.cluster.run("import", "-", "--timeout", 5, expected_status=1,
                                   stdin=b"path,locations\n/other/copy,7:1\n")
-    assert result.returncode != 0 or disaster.client.lookup("/other/copy").is_shared
+    assert "needs every shard" in result.stderr
+    with pytest.raises(FileNotFoundError):
+        disaster.client.lookup("/other/copy")
 
 
 def start_stopped_import(cluster, client, input_path):

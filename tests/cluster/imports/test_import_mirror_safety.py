@@ -6,7 +6,6 @@ import signal
 import pytest
 import ridgeway
 
-from expected_failure import convert_setup_assertions
 from local_cluster import run_program
 from test_garbage import create_files, drain_garbage
 from test_restore_safety import start_command
@@ -225,16 +224,6 @@ def test_import_needs_no_admin_role(cluster, client, tmp_path):
     run_program("ridgeway", "--config", config_path, "import", "-",
                 stdin=b"path,locations\n/m/new,7:100\n")
     assert client.lookup("/m/new").locations == [(7, 100)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shard keeps 32,768 deliveries")
-def test_import_refuses_a_location_that_was_delivered_long_ago(cluster, client):
-    with convert_setup_assertions():
-        client.delete("/m/d/1")
-        create_files(client, "/later", range(100, 100 + 32_768))
-        client.remove_tree("/later", permanent=True)
-        assert len(drain_garbage(cluster, client)) == 32_769
-    import_files(cluster, FILES, expected_status=1)
 
 
 def test_complete_listing_undoes_a_truncated_one_within_the_garbage_delay(cluster, client):

@@ -1,0 +1,45 @@
+#include "transfer/forgotten_deliveries.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "admin/garbage/garbage_control.h"
+#include "base/check.h"
+#include "base/errors.h"
+#include "base/path.h"
+
+namespace ridgeway {
+
+Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
+                                                          const ImportSource& source,
+                                                          bool is_restricted) {
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      queues, is_restricted ? DescribeRestrictedQueues(session) : DescribeGarbageQueues(session));
+  std::optional<int64_t> time_ns;
+  if (GetNewestSettings(queues).version() == 0) return time_ns;
+  // The shards report ages, so the local clock may differ from the cluster's.
+  const int64_t now_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  for (const pb::GarbageReply& queue : queues) {
+    if (!queue.has_forgotten_release_age_us()) continue;
+    time_ns = std::max(time_ns, std::optional(now_ns - queue.forgotten_release_age_us() * 1000));
+  }
+  if (source.mtime_ns() > time_ns) time_ns.reset();
+  return time_ns;
+}
+
+// A line with a version changes only a file that is still as the input describes it.
+bool MayHaveForgottenLocation(const EntryRecord& record, const ImportOptions& options) {
+  return options.forgotten_release_time_ns && !record.locations.empty() && !record.if_version &&
+         record.mtime_ns <= options.forgotten_release_time_ns;
+}
+
+Status MakeForgottenLocationError(const EntryRecord& record) {
+  return MakeArgumentError(
+      "{} would get locations that may have been freed: the shards have forgotten earlier "
+      "deliveries of the garbage queue, and neither the line's mtime_ns nor the input's "
+      "modification time is later (a pipe has none); write a current input to a file and import "
+      "that, or pass --accept-freed-data",
+      QuoteText(record.path));
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "admin/session.h"
+#include "transfer/import_source.h"
+#include "transfer/importer.h"
+
+// A shard remembers only its latest deliveries, so the guard of an import cannot recognize a
+// location that was freed before them. An input or a file that was written after the release of all
+// those locations has none of them. Any other line must not give a file a location.
+namespace ridgeway {
+
+// Returns a time of the local wall clock before which all forgotten locations were released, unless
+// there is none or `source` was written later. Call it after the check of the remembered ones. For
+// `is_restricted`, see pb::GarbageRequest.
+Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
+                                                          const ImportSource& source,
+                                                          bool is_restricted);
+
+bool MayHaveForgottenLocation(const EntryRecord& record, const ImportOptions& options);
+
+Status MakeForgottenLocationError(const EntryRecord& record);
+
+}  // namespace ridgeway

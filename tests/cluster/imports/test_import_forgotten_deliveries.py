@@ -1,0 +1,75 @@
+"""An import gives no file a location whose delivery the shards may have forgotten."""
+
+import json
+import os
+import time
+
+import pytest
+import ridgeway
+
+from expected_failure import convert_setup_assertions
+from local_cluster import run_program
+from test_garbage import create_files, drain_garbage
+
+REMEMBERED_DELIVERY_COUNT = 32_768
+
+
+def format_line(path, object_id, **fields):
+    return json.dumps({"path": path, "locations": [[7, object_id]], **fields}) + "\n"
+
+
+@pytest.fixture
+def cluster(create_cluster, tmp_path):
+    """Has exported /freed and /kept, freed the first one's data, and forgotten that."""
+    cluster = create_cluster(node_count=1)
+    cluster.run("garbage", "enable", "--delay", 0)
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        for name, object_id in [("freed", 1), ("kept", 2)]:
+            create_files(client, f"/{name}", [object_id])
+            (tmp_path / f"{name}.jsonl").write_text(cluster.run("export", f"/{name}").stdout)
+        client.delete("/freed/1")
+        create_files(client, "/later", range(100, 100 + REMEMBERED_DELIVERY_COUNT))
+        client.remove_tree("/later", permanent=True)
+        assert len(drain_garbage(cluster, client)) == REMEMBERED_DELIVERY_COUNT + 1
+    return cluster
+
+
+def test_import_refuses_a_location_that_was_delivered_long_ago(cluster, tmp_path):
+    writer_config = cluster.issue_config(tmp_path, "writer", "--write", "/")
+    export_path = tmp_path / "freed.jsonl"
+    undated_line = format_line("/freed/1", 1).encode()
+    for result in [
+            cluster.run("import", export_path, expected_status=1),
+            run_program("ridgeway", "import", export_path, "--config", writer_config,
+                        expected_status=1),
+            cluster.run("import", "-", stdin=export_path.read_bytes(), expected_status=1),
+            cluster.run("import", "-", stdin=undated_line, expected_status=1),
+            cluster.run("import", "-", "--mirror", "/freed", stdin=undated_line, expected_status=1),
+            cluster.run("import", "-", "--update", stdin=format_line("/kept/2", 1).encode(),
+                        expected_status=1)]:
+        assert "may have been freed" in result.stderr
+    assert {path: entry["locations"] for path, entry in cluster.export_entries().items()
+            if entry["type"] == "file"} == {"/kept/2": [{"server": 7, "object": 2}]}
+
+
+def test_import_accepts_existing_files_and_current_lines(cluster, tmp_path):
+    assert cluster.run_json("import", tmp_path / "kept.jsonl")["existing_file_count"] == 1
+    future_ns = time.time_ns() + 60 * 10**9
+    input_path = tmp_path / "current.jsonl"
+    input_path.write_text(format_line("/from-file", 3, mtime_ns=1))
+    os.utime(input_path, ns=(future_ns, future_ns))
+    cluster.run("import", input_path)
+    cluster.run("import", "-", stdin=format_line("/dated", 4, mtime_ns=future_ns).encode())
+    cluster.run("import", "-", "--accept-freed-data", stdin=format_line("/accepted", 5).encode())
+    cluster.run("import", "-", stdin=b'{"path": "/empty"}\n')
+    assert {"/from-file", "/dated", "/accepted", "/empty"} <= cluster.export_entries().keys()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy has a new mtime")
+def test_import_refuses_a_recent_copy_of_an_outdated_input(cluster, tmp_path):
+    copy_path = tmp_path / "copy.jsonl"
+    with convert_setup_assertions():
+        copy_path.write_text((tmp_path / "freed.jsonl").read_text())
+        future_ns = time.time_ns() + 60 * 10**9
+        os.utime(copy_path, ns=(future_ns, future_ns))
+    cluster.run("import", copy_path, expected_status=1)
