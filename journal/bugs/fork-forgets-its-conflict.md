@@ -18,6 +18,9 @@ A restored conflict withholds garbage, but isolates the peer only once that has 
 
 **Cost.** A restart no longer ends the warning or resumes the delivery: it starts the hour again, unless a node at that address agrees. During a conflict, a leader parses each call twice, and the controller's leader sends up to 64 messages a second for each conflicting peer.
 
-**Still open.** Below feature version 7 a restart forgets the conflict. At any version it expires an hour after the last contact, and a crash can precede its write. A conflict of only a shard's logs is neither stored nor checked by the leader.
+**Second fix.** Three cases remained: a restart below feature version 7, the expiry an hour after the last contact, and a conflict of only a shard's logs, which lasted 10 s in memory.
+The file is now written at every version, since 0.3.0 ignores it. A conflict [ends only on evidence](../design/end-of-a-conflict.md). Conflicts of logs are stored too, and a shard's leader checks them.
 
-**Tests.** `ForkGarbageTest`, and the expected failure in `ForkGarbageBeforeUpgradeTest`.
+**Still open.** A crash can precede the write of a conflict, by up to a second for one of logs. That fork is then like one that has had no contact.
+
+**Tests.** `ForkGarbageTest`, `ForkGarbageBeforeUpgradeTest` and `LogConflictGarbageTest`.

@@ -7,6 +7,7 @@
 #include "base/injected_bug.h"
 #include "base/recovery_time.h"
 #include "controller/events.h"
+#include "controller/map_lineage.h"
 #include "protocol/change_history.h"
 
 namespace ridgeway {
@@ -46,6 +47,8 @@ void ApplyRecovery(const pb::ControllerRecovery& recovery, ClusterMap& map) {
     pb::ClusterSettings& settings = *revocations.add_changes()->mutable_settings() = map.settings();
     *settings.add_skipped_ids() = ChooseSkippedIds(map, recovery);
     settings.clear_lineage();
+    if (map.GetFeatureVersion() >= kFormerLineageFeatureVersion)
+      KeepFormerLineages(recovery.newest_map(), settings);
   }
   map.ApplyDelta(revocations);
 }

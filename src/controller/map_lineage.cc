@@ -1,6 +1,7 @@
 #include "controller/map_lineage.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "raft/incarnation.h"
 
@@ -36,6 +37,12 @@ bool HasContradictedTerm(const pb::MapLineage& lineage, const pb::MapLineage& ot
   });
 }
 
+std::vector<const pb::MapLineage*> ListIncarnations(const pb::MapLineage& lineage) {
+  std::vector<const pb::MapLineage*> lineages{&lineage};
+  for (const pb::MapLineage& former : lineage.former_lineages()) lineages.push_back(&former);
+  return lineages;
+}
+
 }  // namespace
 
 uint64_t GetMapTerm(const ClusterMap& map, uint64_t version) {
@@ -48,10 +55,23 @@ void AppendToLineage(const pb::MapTerm& term, pb::ClusterSettings& settings) {
   *settings.add_lineage() = term;
 }
 
+// The survivor's own log does not count: its last entries may never have been committed.
+void KeepFormerLineages(const pb::MapDelta& newest_map, pb::ClusterSettings& settings) {
+  for (const pb::MapChange& change : newest_map.changes()) {
+    if (!change.has_settings()) continue;
+    auto& lineages = *settings.mutable_former_lineages() = change.settings().former_lineages();
+    if (lineages.size() >= kMaxFormerLineageCount) lineages.DeleteSubrange(0, 1);
+    pb::MapLineage& lineage = *lineages.Add();
+    lineage.set_version(newest_map.version());
+    *lineage.mutable_terms() = change.settings().lineage();
+  }
+}
+
 pb::MapLineage GetLineage(const ClusterMap& map) {
   pb::MapLineage lineage;
   lineage.set_version(map.version());
   *lineage.mutable_terms() = map.settings().lineage();
+  *lineage.mutable_former_lineages() = map.settings().former_lineages();
   return lineage;
 }
 
@@ -60,6 +80,9 @@ bool ContradictsLineage(const ClusterMap& map, uint64_t version, uint64_t term) 
 }
 
 bool MayDescendFrom(const ClusterMap& later_map, const ClusterMap& map) {
+  for (const pb::MapLineage& former : later_map.settings().former_lineages()) {
+    if (AreLineagesInConflict(former, GetLineage(map))) return false;
+  }
   const uint64_t term = GetMapTerm(map, map.version());
   // Only a recovery of the controller removes a lineage.
   if (term != 0 && later_map.settings().lineage().empty()) {
@@ -69,7 +92,12 @@ bool MayDescendFrom(const ClusterMap& later_map, const ClusterMap& map) {
 }
 
 bool AreLineagesInConflict(const pb::MapLineage& left, const pb::MapLineage& right) {
-  return HasContradictedTerm(left, right) || HasContradictedTerm(right, left);
+  for (const pb::MapLineage* first : ListIncarnations(left)) {
+    for (const pb::MapLineage* second : ListIncarnations(right)) {
+      if (HasContradictedTerm(*first, *second) || HasContradictedTerm(*second, *first)) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace ridgeway

@@ -272,9 +272,7 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
   } else if (message.has_clock_answer()) {
     clock_.HandleAnswer(sender, message.clock_answer());
   } else if (message.has_revocation_notice()) {
-    // A recovery of the other history revokes the nodes of this one, and ends their lineage
-    // replies.
-    if (!fork_detector_.RenewConflict(sender)) ExitAsRevoked();
+    HandleRevocationNotice(sender, message.revocation_source());
   } else if (message.has_address_conflict()) {
     duplicate_detector_.HandleConflict(sender, message.address_conflict());
   } else if (message.has_duplicate_probe()) {
@@ -384,6 +382,23 @@ void ClusterMember::AdoptRecords(const pb::MapDelta& change) {
     } else if (record.has_settings() && options_.on_settings_changed) {
       options_.on_settings_changed(record.settings());
     }
+  }
+}
+
+void ClusterMember::HandleRevocationNotice(NodeId sender, const pb::RevocationSource& source) {
+  switch (fork_detector_.CheckRevocation(sender, source, identity_.join_token())) {
+    case ForkDetector::Revocation::kValid:
+      return ExitAsRevoked();
+    case ForkDetector::Revocation::kByOtherHistory:
+      return options_.on_fatal_error(Status(
+          ErrorCode::kUnavailable,
+          fmt::format("'admin recover-shard' has revoked node {} in another history, that of the "
+                      "node at {}; this node keeps its files; move them aside if that history is "
+                      "the right one, and otherwise stop its nodes (see \"A fork\" in "
+                      "operations.md)",
+                      id(), source.sender().address())));
+    case ForkDetector::Revocation::kIgnored:
+      return;
   }
 }
 

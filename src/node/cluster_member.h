@@ -69,6 +69,10 @@ class ClusterMember final : private PeerMessenger::Handler {
   void OnJoinTokenMismatch(const Address& sender_address) override {
     fork_detector_.QueryPeer(sender_address);
   }
+  void DescribeRevocation(NodeId peer, pb::NodeMessage& notice) override {
+    *notice.mutable_revocation_source() = fork_detector_.DescribeRevocation(peer);
+  }
+  void HandleRevocationNotice(NodeId sender, const pb::RevocationSource& source);
   void HandleNodeMessage(NodeId sender, const pb::NodeMessage& message);
   void HandleRelayedMessage(const pb::RelayedMessage& message);
   void RequestLeaderTransfer(GroupId group, NodeId leader, NodeId target, bool is_direct);

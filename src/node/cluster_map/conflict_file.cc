@@ -13,6 +13,10 @@ namespace {
 
 constexpr uint32_t kConflictFormatVersion = 1;
 
+std::string FormatKey(const pb::LineageMessage& message) {
+  return fmt::format("{} {} {}", message.address(), message.node(), message.may_expire());
+}
+
 Status ReplaceFile(FileSystem& file_system, const std::string& contents) {
   if (!contents.empty())
     return WriteAtomicFile(file_system, kMapConflictsFileName, kConflictFormatVersion, contents);
@@ -38,21 +42,21 @@ std::vector<pb::LineageMessage> ConflictFile::Load() {
     const std::string_view bytes = reader.ReadBytes();
     pb::LineageMessage message;
     if (!reader.ok() || !message.ParseFromArray(bytes.data(), bytes.size())) break;
-    addresses_.push_back(message.address());
+    keys_.push_back(FormatKey(message));
     messages.push_back(std::move(message));
   }
   return messages;
 }
 
-void ConflictFile::Store(const std::vector<const pb::LineageMessage*>& messages) {
-  std::vector<std::string> addresses;
-  addresses.reserve(messages.size());
-  for (const pb::LineageMessage* message : messages) addresses.push_back(message->address());
-  if (!std::exchange(needs_retry_, false) && addresses == addresses_) return;
-  addresses_ = std::move(addresses);
+void ConflictFile::Store(const std::vector<pb::LineageMessage>& messages) {
+  std::vector<std::string> keys;
+  keys.reserve(messages.size());
+  for (const pb::LineageMessage& message : messages) keys.push_back(FormatKey(message));
+  if (!std::exchange(needs_retry_, false) && keys == keys_) return;
+  keys_ = std::move(keys);
   std::string contents;
-  for (const pb::LineageMessage* message : messages)
-    AppendBytes(message->SerializeAsString(), contents);
+  for (const pb::LineageMessage& message : messages)
+    AppendBytes(message.SerializeAsString(), contents);
   auto status = std::make_shared<Status>();
   loop_.RunInBackground(
       BackgroundExecutor::kRecovery,

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "raft/incarnation.h"
+
 namespace ridgeway {
 namespace {
 
@@ -9,12 +11,21 @@ constexpr Duration kRoundInterval = 1s;
 constexpr Duration kConflictLifetime = 1h;
 // Of the conflicts, of the queries in a round, and of the forwarded messages.
 constexpr size_t kMaxAddressCount = 64;
-constexpr uint32_t kStoredConflictsFeatureVersion = 7;
+// A restarted peer finds its conflict again only after its replicas have exchanged messages.
+constexpr int kAgreeingReplyCount = 10;
+
+uint64_t GetIncarnation(const pb::MapLineage& lineage) {
+  return lineage.terms().empty() ? 0 : raft::GetIncarnation(lineage.terms(0).term());
+}
 
 }  // namespace
 
 void ForkDetector::RestoreConflicts() {
   for (const pb::LineageMessage& message : file_.Load()) {
+    if (!message.has_lineage()) {
+      RecordLogConflict(message.node());
+      continue;
+    }
     const Result<Address> address = Address::Parse(message.address());
     if (!address.ok() || !AreLineagesInConflict(GetLocalLineage(), message.lineage()) ||
         !RecordConflict(*address)) {
@@ -44,12 +55,23 @@ void ForkDetector::HandleMessage(std::string_view body) {
   if (!message.is_reply()) SendLineage(*address, /*is_reply=*/true);
   if (const auto reply = query_replies_.find(*address); reply != query_replies_.end())
     reply->second = message.lineage();
+  UpdateLogConflicts(*address, message);
+  CompareLineage(*address, std::move(message));
+}
+
+void ForkDetector::CompareLineage(const Address& address, pb::LineageMessage message) {
+  const auto known = conflicts_.find(address);
   if (!AreLineagesInConflict(GetLocalLineage(), message.lineage())) {
-    if (conflicts_.erase(*address) > 0) StoreConflicts();
-    return;
+    // A node without a map agrees with every history, and may yet join the other one.
+    if (known == conflicts_.end() || message.lineage().version() == 0) return;
+    conflicts_.erase(known);
+    PermitExpiry();
+    return StoreConflicts();
   }
-  const bool is_new = RecordConflict(*address);
-  const auto found = conflicts_.find(*address);
+  if (known != conflicts_.end() && known->second.message && known->second.message->may_expire())
+    message.set_may_expire(true);
+  const bool is_new = RecordConflict(address);
+  const auto found = conflicts_.find(address);
   if (found == conflicts_.end()) return;
   Conflict& conflict = found->second;
   conflict.message = message;
@@ -106,18 +128,60 @@ bool ForkDetector::IsConflictingNode(NodeId node) const {
   return address && IsConflictingPeer(*address);
 }
 
-bool ForkDetector::RenewConflict(NodeId node) {
-  if (!IsConflictingNode(node)) return false;
-  RecordConflict(*messenger_.FindAddress(node));
-  return true;
+void ForkDetector::RecordLogConflict(NodeId peer) {
+  if (peer == messenger_.local_node()) return;  // It would never answer.
+  if (log_conflicts_.size() >= kMaxAddressCount && !log_conflicts_.contains(peer)) return;
+  log_conflicts_[peer] = 0;
+  ScheduleRound();  // It stores the conflict.
+}
+
+std::vector<NodeId> ForkDetector::ListLogConflicts() const {
+  std::vector<NodeId> peers;
+  peers.reserve(log_conflicts_.size());
+  for (const auto& [peer, reply_count] : log_conflicts_) peers.push_back(peer);
+  return peers;
+}
+
+void ForkDetector::SetDiverged(bool has_diverged_replica) {
+  has_diverged_replica_ = has_diverged_replica;
+  if (has_diverged_replica) ScheduleRound();
+}
+
+pb::RevocationSource ForkDetector::DescribeRevocation(NodeId revoked_node) const {
+  pb::RevocationSource source;
+  *source.mutable_sender() = CreateMessage();
+  if (const pb::NodeRecord* record = map_.FindNode(revoked_node))
+    source.set_revoked_join_token(record->join_token());
+  return source;
+}
+
+// No node can tell which history was rolled back, so the other one never makes it discard its
+// files.
+ForkDetector::Revocation ForkDetector::CheckRevocation(NodeId sender,
+                                                       const pb::RevocationSource& source,
+                                                       uint64_t join_token) {
+  const pb::MapLineage local_lineage = GetLocalLineage();
+  const pb::MapLineage& lineage = source.sender().lineage();
+  if (AreLineagesInConflict(local_lineage, lineage)) {
+    if (const Result<Address> address = Address::Parse(source.sender().address()); address.ok())
+      CompareLineage(*address, source.sender());
+    const bool names_this_node =
+        source.has_revoked_join_token() && source.revoked_join_token() == join_token;
+    return names_this_node && GetIncarnation(lineage) > GetIncarnation(local_lineage)
+               ? Revocation::kByOtherHistory
+               : Revocation::kIgnored;
+  }
+  if (!IsConflictingNode(sender)) return Revocation::kValid;
+  // The sender no longer answers this node's lineage.
+  RecordConflict(*messenger_.FindAddress(sender));
+  return Revocation::kIgnored;
 }
 
 pb::MapLineage ForkDetector::GetLocalLineage() const {
   return committed_lineage_ ? *committed_lineage_ : GetLineage(map_);
 }
 
-void ForkDetector::SendLineage(const Address& address, bool is_reply) {
-  if (address == messenger_.local_address()) return;
+pb::LineageMessage ForkDetector::CreateMessage() const {
   pb::LineageMessage message;
   *message.mutable_lineage() = GetLocalLineage();
   message.set_address(messenger_.local_address().ToString());
@@ -125,7 +189,17 @@ void ForkDetector::SendLineage(const Address& address, bool is_reply) {
   const NodeId leader = controller == nullptr ? kNoNode : controller->observed().leader();
   if (const pb::NodeRecord* record = map_.FindNode(leader))
     message.set_controller_address(record->address());
+  message.set_node(messenger_.local_node());
+  if (const pb::NodeRecord* record = map_.FindNode(messenger_.local_node()))
+    message.set_join_token(record->join_token());
+  return message;
+}
+
+void ForkDetector::SendLineage(const Address& address, bool is_reply) {
+  if (address == messenger_.local_address()) return;
+  pb::LineageMessage message = CreateMessage();
   message.set_is_reply(is_reply);
+  message.set_has_log_conflict(has_diverged_replica_);
   messenger_.SendLineage(address, message);
 }
 
@@ -144,11 +218,73 @@ bool ForkDetector::RecordConflict(const Address& address) {
   return true;
 }
 
+// A release up to 0.3.0 identifies itself only by its address.
+bool ForkDetector::IsRemovedPeer(const pb::LineageMessage& message) const {
+  return std::ranges::any_of(map_.nodes(), [&](const auto& item) {
+    const pb::NodeRecord& node = item.second;
+    return node.lifecycle() == pb::NodeRecord::REMOVED &&
+           (message.node() == kNoNode
+                ? node.address() == message.address()
+                : node.id() == message.node() && node.join_token() == message.join_token());
+  });
+}
+
+void ForkDetector::PermitExpiry() {
+  for (auto& [address, conflict] : conflicts_) {
+    if (conflict.message) conflict.message->set_may_expire(true);
+  }
+}
+
+// A fork consists of nodes that the intact history has had, and of those that have joined it.
+void ForkDetector::ExpireConflicts() {
+  if (std::ranges::any_of(conflicts_, [this](const auto& item) {
+        return item.second.message && IsRemovedPeer(*item.second.message);
+      })) {
+    PermitExpiry();
+  }
+  std::erase_if(conflicts_, [this](const auto& item) {
+    const Conflict& conflict = item.second;
+    return conflict.expiry <= loop_.Now() && (!conflict.message || conflict.message->may_expire());
+  });
+}
+
+// The ids of another history mean nothing here, and that conflict is one of maps.
+void ForkDetector::UpdateLogConflicts(const Address& address, const pb::LineageMessage& message) {
+  if (message.has_log_conflict() && !AreLineagesInConflict(GetLocalLineage(), message.lineage()))
+    return RecordLogConflict(message.node());
+  for (auto& [peer, reply_count] : log_conflicts_) {
+    if (message.is_reply() && messenger_.FindAddress(peer) == address) ++reply_count;
+  }
+}
+
+void ForkDetector::ExchangeLogConflicts() {
+  std::erase_if(log_conflicts_, [this](const auto& item) {
+    const pb::NodeRecord* node = map_.FindNode(item.first);
+    return item.second >= kAgreeingReplyCount || node == nullptr ||
+           node->lifecycle() == pb::NodeRecord::REMOVED;
+  });
+  for (const auto& [peer, reply_count] : log_conflicts_) {
+    if (const std::optional<Address> address = messenger_.FindAddress(peer))
+      SendLineage(*address, /*is_reply=*/false);
+  }
+  if (!has_diverged_replica_) return;
+  auto member = map_.nodes().upper_bound(last_member_informed_of_divergence_);
+  for (size_t count = 0; member != map_.nodes().end() && count < kMaxAddressCount; ++member) {
+    const std::optional<Address> address = messenger_.FindAddress(member->first);
+    if (!address || !IsClusterMember(member->second)) continue;
+    SendLineage(*address, /*is_reply=*/true);
+    ++count;
+  }
+  last_member_informed_of_divergence_ =
+      member == map_.nodes().end() ? kNoNode : std::prev(member)->first;
+}
+
+// Releases up to 0.3.0 ignore the file, so it needs no feature version.
 void ForkDetector::StoreConflicts() {
-  if (map_.GetFeatureVersion() < kStoredConflictsFeatureVersion) return;
-  std::vector<const pb::LineageMessage*> messages;
+  std::vector<pb::LineageMessage> messages;
+  for (const auto& [peer, reply_count] : log_conflicts_) messages.emplace_back().set_node(peer);
   for (const auto& [address, conflict] : conflicts_) {
-    if (conflict.message) messages.push_back(&*conflict.message);
+    if (conflict.message) messages.push_back(*conflict.message);
   }
   file_.Store(messages);
 }
@@ -185,7 +321,8 @@ void ForkDetector::ScheduleRound() {
 
 void ForkDetector::StartRound() {
   query_replies_.clear();
-  std::erase_if(conflicts_, [this](const auto& item) { return item.second.expiry <= loop_.Now(); });
+  ExpireConflicts();
+  ExchangeLogConflicts();
   StoreConflicts();
   if (!conflicts_.empty()) callbacks_.reset_controller_leader();
   for (auto& [address, conflict] : conflicts_) {
@@ -203,7 +340,7 @@ void ForkDetector::StartRound() {
     event.set_reason("its cluster map conflicts with the controller's");
     callbacks_.record_event(std::move(event));
   }
-  if (!conflicts_.empty()) ScheduleRound();
+  if (KnowsOfConflict()) ScheduleRound();
 }
 
 }  // namespace ridgeway

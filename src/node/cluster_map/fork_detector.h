@@ -12,7 +12,9 @@ namespace ridgeway {
 
 // Exchanges lineages with the peers whose cluster map may be from another history, and remembers
 // those whose map is. Only the operator knows which history was rolled back, so neither stops.
-// See controller/map_lineage.h.
+// See controller/map_lineage.h. Also remembers the peers with which a replica has had a conflict.
+//
+// Silence ends no conflict, since the other history may be merely stopped. Conflicts are stored.
 class ForkDetector {
  public:
   struct Callbacks {
@@ -20,6 +22,13 @@ class ForkDetector {
     std::function<void(pb::Event)> record_event;
     // Runs each second during a conflict, in which a controller of either history may answer calls.
     std::function<void()> reset_controller_leader;
+  };
+
+  enum class Revocation : uint8_t {
+    kValid,
+    // The operator has named this node as lost, and recovered the controller of another history.
+    kByOtherHistory,
+    kIgnored,
   };
 
   ForkDetector(EventLoop& loop, FileSystem& file_system, PeerMessenger& messenger,
@@ -45,19 +54,32 @@ class ForkDetector {
   // different histories. The node then counts as part of the first.
   bool CheckCommittedMap(const ClusterMap& committed_map);
 
-  // A conflict lasts until a node at its address agrees, or for an hour after its last message
-  // or this node's start.
+  // A conflict lasts until a node at its address agrees. Once that has ended one, or the map has
+  // removed a conflicting peer, the operator has chosen this history. Each present conflict then
+  // expires an hour after its last message or this node's start.
   std::vector<std::string> ListConflictingAddresses() const;
 
-  bool HasConflict() const { return !conflicts_.empty(); }
+  // Call it while a replica conflicts with that of `peer`. The conflict lasts until the map has
+  // removed `peer`, or that has answered for some seconds that no replica of it has diverged.
+  void RecordLogConflict(NodeId peer);
+  std::vector<NodeId> ListLogConflicts() const;
+
+  // The serving replicas may see no sign of a diverged one, so its node tells each member.
+  void SetDiverged(bool has_diverged_replica);
+
+  // Of maps or of logs.
+  bool KnowsOfConflict() const { return !conflicts_.empty() || !log_conflicts_.empty(); }
 
   // Each is false for a restored conflict until the peer confirms it. A recovery may have ended it
   // while this node was down, and the node must then accept its revocation.
   bool IsConflictingPeer(const Address& address) const;
   bool IsConflictingNode(NodeId node) const;
 
-  // Returns false, and does nothing, unless the map of `node` is known to conflict.
-  bool RenewConflict(NodeId node);
+  pb::RevocationSource DescribeRevocation(NodeId revoked_node) const;
+
+  // For a revocation notice of `sender`. `join_token` is that of this node.
+  Revocation CheckRevocation(NodeId sender, const pb::RevocationSource& source,
+                             uint64_t join_token);
 
  private:
   struct Conflict {
@@ -70,6 +92,13 @@ class ForkDetector {
   };
 
   pb::MapLineage GetLocalLineage() const;
+  pb::LineageMessage CreateMessage() const;
+  void CompareLineage(const Address& address, pb::LineageMessage message);
+  bool IsRemovedPeer(const pb::LineageMessage& message) const;
+  void PermitExpiry();
+  void ExpireConflicts();
+  void UpdateLogConflicts(const Address& address, const pb::LineageMessage& message);
+  void ExchangeLogConflicts();
   void SendLineage(const Address& address, bool is_reply);
   bool RecordConflict(const Address& address);  // Returns true for a new one.
   void StoreConflicts();
@@ -85,6 +114,9 @@ class ForkDetector {
   ConflictFile file_;
   std::optional<pb::MapLineage> committed_lineage_;  // While CheckCommittedMap fails.
   std::map<Address, Conflict> conflicts_;
+  std::map<NodeId, int> log_conflicts_;  // The peer's answers since the last sign of a conflict.
+  bool has_diverged_replica_ = false;
+  NodeId last_member_informed_of_divergence_ = kNoNode;
   std::map<Address, std::optional<pb::MapLineage>> query_replies_;  // Of this round's queries.
   Timer round_timer_{loop_};
 };

@@ -138,7 +138,8 @@ void MapRelay::HandleFetch(NodeId sender, const pb::MapFetch& fetch) {
 
 void MapRelay::HandleSnapshotPart(NodeId sender, const pb::MapSnapshotPart& part) {
   std::optional<ClusterMap> snapshot = transfer_.HandlePart(sender, part);
-  if (!snapshot || !MayDescendFrom(*snapshot, copy_.map())) return;
+  if (!snapshot) return;
+  if (!MayDescendFrom(*snapshot, copy_.map())) return QueryLineage(sender);
   const uint64_t previous_version = GetVersion();
   InstallSnapshot(*std::move(snapshot));
   Forward(previous_version, messenger_.local_node());

@@ -48,7 +48,7 @@ class MapRelay {
   // large cluster most calls do nothing, since all nodes lose the controller together.
   void FetchFromAnyNode();
 
-  const ForkDetector& fork_detector() const { return fork_detector_; }
+  ForkDetector& fork_detector() const { return fork_detector_; }
 
  private:
   uint64_t GetVersion() const { return copy_.map().version(); }

@@ -316,7 +316,7 @@ void ControlService::WaitForMapVersion(uint64_t version, TimePoint deadline, Tas
 }
 
 bool ControlService::KnowsOfHistoryConflict() const {
-  return !dependencies_.map_relay.fork_detector().ListConflictingAddresses().empty() ||
+  return dependencies_.map_relay.fork_detector().KnowsOfConflict() ||
          dependencies_.replicas.HasLogConflict();
 }
 

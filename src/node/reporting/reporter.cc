@@ -175,11 +175,18 @@ pb::NodeReport Reporter::CreateReport() {
     AddTermStart(dependencies_.map, status, report);
   }
   AddOpenCuts(report);
+  ForkDetector& fork_detector = dependencies_.map_relay.fork_detector();
+  for (const NodeId peer : report.replica_problems().conflicting_peers())
+    fork_detector.RecordLogConflict(peer);
+  fork_detector.SetDiverged(!report.replica_problems().diverged_groups().empty());
+  for (const NodeId peer : fork_detector.ListLogConflicts()) {
+    if (std::ranges::count(report.replica_problems().conflicting_peers(), peer) == 0)
+      report.mutable_replica_problems()->add_conflicting_peers(peer);
+  }
   if (dependencies_.replicas.HasForkedReplica())
     report.mutable_replica_problems()->add_conflicting_peers(local_node_);
   report.set_map_version(dependencies_.map.version());
-  for (const std::string& address :
-       dependencies_.map_relay.fork_detector().ListConflictingAddresses()) {
+  for (const std::string& address : fork_detector.ListConflictingAddresses()) {
     report.add_conflicting_map_addresses(address);
   }
   return report;

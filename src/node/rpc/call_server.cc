@@ -54,7 +54,7 @@ void CallServer::HandleRequest(NodeId sender, std::string_view message) {
   if (handler == nullptr) return SendReply(sender, header, CallOutcome::kNotLeader);
   if (header.call_id == kProbeCallId) return AnswerProbe(sender, header, reader.remaining());
   // The caller may not know of the conflict yet. An empty pb::GarbageReply has nothing to deliver.
-  if (fork_detector_.HasConflict() && IsGarbageDelivery(header.group, reader.remaining()))
+  if (fork_detector_.KnowsOfConflict() && IsGarbageDelivery(header.group, reader.remaining()))
     return SendReply(sender, header, CallOutcome::kReplied);
   if (!active_calls_.emplace(GetCaller(sender, header), header.call_id).second) return;
   auto finish = [this, sender, header,

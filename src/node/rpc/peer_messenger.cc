@@ -115,11 +115,14 @@ void PeerMessenger::Receive(const Address& sender_address, std::string_view mess
   const uint32_t token_hash = envelope->token_hash.value_or(0);
   const bool is_other_node =
       token_hash != 0 && sender.token_hash != 0 && token_hash != sender.token_hash;
-  if (!is_other_node && (sender.is_revoked || IsInRevokedRange(envelope->sender))) {
+  // Another history may have issued an id of a revoked range, which only the lineage shows.
+  if (!is_other_node && (sender.is_revoked || (IsInRevokedRange(envelope->sender) &&
+                                               envelope->channel != PeerChannel::kLineage))) {
     RIDGEWAY_COVER("node.message_of_revoked_node");
     ++dropped_message_count_;
     pb::NodeMessage notice;
     notice.set_revocation_notice(true);
+    handler_.DescribeRevocation(envelope->sender, notice);
     return Transmit(sender_address, envelope->sender, PeerPriority::kUrgent, PeerChannel::kNode, {},
                     notice.SerializeAsString(), /*omits_token=*/!envelope->token_hash);
   }

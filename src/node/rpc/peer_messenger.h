@@ -35,6 +35,9 @@ class PeerMessenger final : public raft::Transport {
 
     // A message was dropped, because its sender has the id of another node.
     virtual void OnJoinTokenMismatch(const Address& /*sender_address*/) {}
+
+    // Completes the `notice` that answers a message of the revoked `peer`.
+    virtual void DescribeRevocation(NodeId /*peer*/, pb::NodeMessage& /*notice*/) {}
   };
 
   PeerMessenger(EventLoop& loop, PeerNetwork& network, Handler& handler, uint64_t cluster_id,

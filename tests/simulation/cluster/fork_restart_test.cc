@@ -11,6 +11,7 @@ namespace {
 
 using testing::Contains;
 using testing::HasSubstr;
+using testing::Not;
 
 // A cluster grows from machine 0 to three machines. The fork is machine 0 with its earlier disk,
 // and is still a voter of the intact groups.
@@ -152,30 +153,96 @@ TEST_P(ForkRestartTest, RecoveryOfAShardOnTheForkDeletesNoIntactLog) {
   ExpectIntactHistoryAfterForkStops();
 }
 
-// An expected failure, for the known issues in README.md.
-TEST_P(ForkRestartTest, KnownIssueRecoveryOfTheControllerOnTheForkRevokesNoIntactNode) {
-  WaitForGrowth();
-  for (const size_t index : kIntactIndexes) cluster_->GetMachine(index).Kill();
-  StartFork();
-  const size_t lost_index = AddNodeToFork();
-  simulator_.RunFor(10s);
-  simulator_.GetNetwork().Heal();
+class ForkRecoveryTest : public ForkRestartTest {
+ protected:
+  // Returns the index of a node that has joined the fork while the intact nodes are down.
+  size_t StartForkOfTwoNodes() {
+    WaitForGrowth();
+    for (const size_t index : kIntactIndexes) cluster_->GetMachine(index).Kill();
+    StartFork();
+    const size_t index = AddNodeToFork();
+    simulator_.RunFor(10s);
+    simulator_.GetNetwork().Heal();
+    return index;
+  }
+
+  void RecoverController(size_t survivor_index, const std::vector<size_t>& lost_indexes) {
+    pb::ControlRequest request;
+    request.mutable_reform_group()->set_group(kControllerGroup);
+    request.mutable_reform_group()->set_node(GetId(survivor_index));
+    request.mutable_reform_group()->set_incarnation(1);
+    for (const size_t index : lost_indexes) {
+      request.mutable_reform_group()->add_lost_nodes(GetId(index));
+      cluster_->GetMachine(index).Kill();
+    }
+    simulator_.RunFor(4s);
+    const Result<pb::ControlReply> reply = cluster_->ControlAt(survivor_index, request);
+    ASSERT_TRUE(reply.ok()) << reply.status().ToString();
+    simulator_.RunFor(10s);
+  }
+
+  void ExpectIntactNodesToRemain() {
+    EXPECT_THAT(cluster_->GetFatalErrors(), testing::IsEmpty());
+    for (const size_t index : kIntactIndexes) {
+      pb::ControlRequest request;
+      request.mutable_status();
+      const Result<pb::ControlReply> reply = cluster_->ControlAt(index, request);
+      ASSERT_TRUE(reply.ok());
+      EXPECT_THAT(reply->status().warnings(), Contains(HasSubstr("two histories")));
+    }
+    ExpectIntactHistoryAfterForkStops();
+  }
+};
+
+TEST_P(ForkRecoveryTest, RecoveryOfTheControllerOnTheForkRevokesNoIntactNode) {
+  const size_t lost_index = StartForkOfTwoNodes();
   StartIntactNodes(1ms);
-  pb::ControlRequest request;
-  request.mutable_reform_group()->set_group(kControllerGroup);
-  request.mutable_reform_group()->set_node(GetId(0));
-  request.mutable_reform_group()->set_incarnation(1);
-  request.mutable_reform_group()->add_lost_nodes(GetId(lost_index));
-  cluster_->GetMachine(lost_index).Kill();
-  simulator_.RunFor(4s);
-  const Result<pb::ControlReply> reply = cluster_->ControlAt(0, request);
-  ASSERT_TRUE(reply.ok()) << reply.status().ToString();
+  RecoverController(0, {lost_index});
+  ExpectIntactNodesToRemain();
+}
+
+TEST_P(ForkRecoveryTest, RecoveredForkRevokesNoIntactNodeThatHasNeverMetIt) {
+  RecoverController(0, {StartForkOfTwoNodes()});
+  StartIntactNodes(1ms);
+  ExpectIntactNodesToRemain();
+}
+
+// No node can tell this from the recovery of a fork that names an intact node as lost.
+TEST_P(ForkRecoveryTest, NodeThatAnotherHistoryNamesAsLostExitsAndKeepsItsFiles) {
+  RestartIntactNodesBesideFork();
+  const NodeId fork_id = GetId(0);
+  RecoverController(1, {0, 2});
+  cluster_->StartNode(0);
   simulator_.RunFor(10s);
+  EXPECT_THAT(cluster_->GetFatalErrors(),
+              Contains(testing::Property(&Status::message, HasSubstr("keeps its files"))));
+  cluster_->GetMachine(0).Kill();
+  cluster_->GetMachine(1).Kill();
+  simulator_.RunFor(2s);
+  cluster_->StartNode(0);
+  simulator_.RunFor(10s);
+  ASSERT_NE(cluster_->FindMember(0), nullptr);
+  EXPECT_EQ(GetId(0), fork_id);
+  cluster_.reset();  // TearDown would report the fatal error.
+}
+
+class ForkRecoveryBeforeUpgradeTest : public ForkRecoveryTest {
+ protected:
+  void ConfigureNode(NodeOptions& options) override { options.feature_versions.newest = 6; }
+};
+
+// An expected failure, for the known issues in README.md.
+TEST_P(ForkRecoveryBeforeUpgradeTest, KnownIssueRecoveredForkRevokesNoIntactNode) {
+  RecoverController(0, {StartForkOfTwoNodes()});
+  StartIntactNodes(1ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(cluster_->GetFatalErrors(), testing::IsEmpty()), "is empty");
   for (const Status& error : cluster_->GetFatalErrors())
     EXPECT_THAT(error.message(), HasSubstr("has revoked node"));
   cluster_.reset();  // TearDown would report the fatal errors again.
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ForkRecoveryTest, GetTestSeeds());
+INSTANTIATE_TEST_SUITE_P(Seeds, ForkRecoveryBeforeUpgradeTest, GetTestSeeds());
 
 class ForkGarbageTest : public ForkRestartTest {
  protected:
@@ -275,27 +342,106 @@ TEST_P(ForkGarbageTest, RestartedForkDeliversNothingAndInformsANewNodeWithoutFur
   EXPECT_THAT(GetStatus().warnings(), Contains(HasSubstr(node_list)));
 }
 
-TEST_P(ForkGarbageTest, ConflictThatHasExpiredDoesNotReturnAfterARestart) {
+TEST_P(ForkGarbageTest, ForkDeliversNothingLongAfterItsLastContact) {
   DeleteLiveFileOnReportedFork();
   RestartForkWithoutIntactNodes();
-  simulator_.RunFor(1h);
-  EXPECT_EQ(CountDeliveredLocations(0), 1);
-  cluster_->GetMachine(0).LosePower();
-  cluster_->StartNode(0);
-  simulator_.RunFor(30s);
-  EXPECT_EQ(CountDeliveredLocations(0), 1);
+  simulator_.RunFor(61min);
+  EXPECT_EQ(CountDeliveredLocations(0), 0);
 }
+
+// The second node of the fork is only stopped, and the intact nodes have never had it as a member.
+TEST_P(ForkGarbageTest, ConflictsExpireAfterTheRemovalOfAForkedNodeAndDoNotReturn) {
+  WaitForGrowth();
+  ASSERT_EQ(Await([&](auto done) { client_->Delete("/live", {}, done); }), ErrorCode::kOk);
+  for (const size_t index : kIntactIndexes) cluster_->GetMachine(index).Kill();
+  StartFork();
+  const size_t joined_index = AddNodeToFork();
+  simulator_.RunFor(10s);
+  simulator_.GetNetwork().Heal();
+  StartIntactNodes(1ms);
+  pb::ControlRequest request;
+  request.mutable_remove_node()->set_node(GetId(0));
+  for (const size_t index : {size_t{0}, joined_index}) cluster_->GetMachine(index).Kill();
+  simulator_.RunFor(10s);
+  const Result<pb::ControlReply> reply = cluster_->ControlAt(1, request);
+  ASSERT_TRUE(reply.ok()) << reply.status().ToString();
+  EXPECT_EQ(CountDeliveredLocations(1), 0);
+  simulator_.RunFor(61min);
+  EXPECT_EQ(CountDeliveredLocations(1), 1);
+  for (const size_t index : kIntactIndexes) {
+    cluster_->GetMachine(index).LosePower();
+    cluster_->StartNode(index);
+  }
+  simulator_.RunFor(30s);
+  EXPECT_EQ(CountDeliveredLocations(1), 1);
+}
+
+// Only the log of the first shard differs. The witness has a write that the others have lost.
+class LogConflictGarbageTest : public ForkGarbageTest {
+ protected:
+  static constexpr size_t kNodeCount = 4;  // A delivery needs a replacement for the witness.
+
+  void SetUp() override {
+    StartCluster({.node_count = kNodeCount});
+    PrepareFirstNode();
+    simulator_.RunFor(5s);
+    witness_index_ = GetLeaderIndex(kFirstShard);
+    std::map<size_t, DiskImage> images;
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      if (index != witness_index_)
+        images[index] = cluster_->GetMachine(index).GetDisk().CopyImage();
+    }
+    ASSERT_EQ(Create("/lost"), ErrorCode::kOk);
+    simulator_.RunFor(2s);
+    for (size_t index = 0; index < kNodeCount; ++index) cluster_->GetMachine(index).LosePower();
+    simulator_.RunFor(2s);
+    for (const auto& [index, image] : images) {
+      cluster_->GetMachine(index).GetDisk().RollBack(image);
+      cluster_->StartNode(index);
+      fork_indexes_.push_back(index);
+    }
+    ReplaceClient();
+    ASSERT_EQ(Await([&](auto done) { client_->Delete("/live", {}, done); }), ErrorCode::kOk);
+    simulator_.RunFor(60s);
+    ASSERT_EQ(CountDeliveredLocations(fork_indexes_[0]), 1) << "no node knows of a conflict yet";
+    cluster_->StartNode(witness_index_);
+    simulator_.RunFor(10s);
+  }
+
+  size_t witness_index_ = 0;
+  std::vector<size_t> fork_indexes_;
+};
+
+TEST_P(LogConflictGarbageTest, NoNodeDeliversUntilTheWitnessHasRejoined) {
+  cluster_->GetMachine(witness_index_).Kill();
+  simulator_.RunFor(60s);
+  for (const size_t index : fork_indexes_) EXPECT_EQ(CountDeliveredLocations(index), 0);
+  for (const size_t index : fork_indexes_) {
+    cluster_->GetMachine(index).LosePower();
+    cluster_->StartNode(index);
+  }
+  simulator_.RunFor(60s);
+  for (const size_t index : fork_indexes_) EXPECT_EQ(CountDeliveredLocations(index), 0);
+  EXPECT_THAT(GetStatus().warnings(), testing::AllOf(Contains(HasSubstr("deliver no garbage")),
+                                                     Not(Contains(HasSubstr("two histories")))));
+
+  cluster_->GetMachine(witness_index_).GetDisk().Erase();
+  cluster_->StartNode(witness_index_);
+  simulator_.RunFor(60s);
+  for (const size_t index : fork_indexes_) EXPECT_EQ(CountDeliveredLocations(index), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LogConflictGarbageTest, GetTestSeeds());
 
 class ForkGarbageBeforeUpgradeTest : public ForkGarbageTest {
  protected:
   void ConfigureNode(NodeOptions& options) override { options.feature_versions.newest = 6; }
 };
 
-// An expected failure, for the known issues in README.md.
-TEST_P(ForkGarbageBeforeUpgradeTest, KnownIssueRestartedForkDeliversNothing) {
+TEST_P(ForkGarbageBeforeUpgradeTest, RestartedForkDeliversNothing) {
   DeleteLiveFileOnReportedFork();
   RestartForkWithoutIntactNodes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountDeliveredLocations(0), 0), "CountDeliveredLocations");
+  EXPECT_EQ(CountDeliveredLocations(0), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ForkGarbageBeforeUpgradeTest, GetTestSeeds());
