@@ -153,6 +153,27 @@ TEST_P(ForkRestartTest, RecoveryOfAShardOnTheForkDeletesNoIntactLog) {
   ExpectIntactHistoryAfterForkStops();
 }
 
+// An expected failure, for the known issues in README.md.
+TEST_P(ForkRestartTest, KnownIssueForkThatReissuesTheIdOfAnIntactNodeLeavesItsDiskTrusted) {
+  WaitForGrowth();
+  const size_t index_of_node_2 = GetIndex(2);
+  const size_t other_index = GetIndex(3);
+  // The fork gets a message of node 2 before it has issued that id.
+  cluster_->GetMachine(other_index).Kill();
+  const std::vector<Address> addresses = cluster_->GetAddresses();
+  simulator_.GetNetwork().BlockOneWay(addresses[0], addresses[index_of_node_2]);
+  StartFork();
+  cluster_->GetMachine(index_of_node_2).Kill();
+  simulator_.RunFor(2s);
+  const size_t joined_index = AddNodeToFork();
+  simulator_.RunFor(10s);
+  simulator_.GetNetwork().Heal();
+  StartIntactNodes(1ms);
+  for (const size_t index : {size_t{0}, joined_index}) cluster_->GetMachine(index).Kill();
+  ReplaceClient();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Lookup("/data/0"), ErrorCode::kOk), "Lookup");
+}
+
 class ForkRecoveryTest : public ForkRestartTest {
  protected:
   // Returns the index of a node that has joined the fork while the intact nodes are down.
@@ -354,6 +375,7 @@ TEST_P(ForkGarbageTest, ConflictsExpireAfterTheRemovalOfAForkedNodeAndDoNotRetur
   WaitForGrowth();
   ASSERT_EQ(Await([&](auto done) { client_->Delete("/live", {}, done); }), ErrorCode::kOk);
   for (const size_t index : kIntactIndexes) cluster_->GetMachine(index).Kill();
+  simulator_.RunFor(2s);  // Their last messages arrive.
   StartFork();
   const size_t joined_index = AddNodeToFork();
   simulator_.RunFor(10s);
