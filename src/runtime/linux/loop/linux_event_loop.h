@@ -30,6 +30,10 @@ class LinuxEventLoop : public EventLoop {
 
     // Runs for all ready watchers before the first OnReady, so that their cache misses overlap.
     virtual void PrefetchState() const {}
+
+    // Runs for all ready watchers after PrefetchState. System calls in a row, and then the handlers
+    // in a row, each find their code in the CPU's caches. It must not change a watch.
+    virtual void ReadInput(uint32_t /*events*/) {}
   };
 
   class Flusher {
