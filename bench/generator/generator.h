@@ -41,7 +41,10 @@ class Generator {
   ClientPool& clients() { return *clients_; }
   Schedule& schedule() { return schedule_; }
   Random& random() { return random_; }
-  Measurements& measurements() { return measurements_; }
+  Measurements& measurements() {
+    histogram_writer_.Flush();
+    return measurements_;
+  }
 
   // See LinuxEventLoop::InhibitHalts.
   void InhibitHalts() { loop_->InhibitHalts(); }
@@ -120,6 +123,7 @@ class Generator {
   Schedule schedule_;
   ClientSampler client_sampler_{*clients_, random_, clients_->size()};
   Measurements measurements_;
+  HistogramWriter histogram_writer_;  // For the windows and phases of `measurements_`.
   TimePoint start_time_;
   Duration arrival_time_{0};  // When the latest arrival was run.
   uint64_t pending_count_ = 0;

@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 #include <numeric>
+#include <span>
+#include <utility>
 
 namespace ridgeway::bench {
 
@@ -85,5 +87,11 @@ Duration BasicHistogram<kPrecisionBits>::GetBucketValue(size_t bucket) const {
 
 template class BasicHistogram<3>;
 template class BasicHistogram<7>;
+
+void HistogramWriter::Flush() {
+  for (const Sample& sample : std::span(samples_).first(std::exchange(sample_count_, 0))) {
+    sample.histogram->Record(sample.value, sample.count);
+  }
+}
 
 }  // namespace ridgeway::bench

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -48,5 +49,28 @@ class BasicHistogram {
 
 using Histogram = BasicHistogram<7>;        // At most 0.8% above the true value.
 using CoarseHistogram = BasicHistogram<3>;  // At most 12.5% above it, in a sixteenth of the memory.
+
+// Delays calls of Histogram::Record. Between two requests a histogram leaves the CPU's caches, and
+// the misses of a batch overlap.
+class HistogramWriter {
+ public:
+  // `histogram` must stay at its address until Flush.
+  void Record(Histogram& histogram, Duration value, uint64_t count = 1) {
+    samples_[sample_count_++] = {&histogram, value, count};
+    if (sample_count_ == samples_.size()) Flush();
+  }
+
+  void Flush();
+
+ private:
+  struct Sample {
+    Histogram* histogram = nullptr;
+    Duration value{};
+    uint64_t count = 0;
+  };
+
+  std::array<Sample, 128> samples_;
+  size_t sample_count_ = 0;
+};
 
 }  // namespace ridgeway::bench

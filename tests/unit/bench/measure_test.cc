@@ -38,6 +38,18 @@ RunResult MakeResult(uint64_t generator_index, Duration second_window_latency) {
   return result;
 }
 
+TEST(HistogramWriterTest, RecordsEachSampleOnceInItsHistogram) {
+  std::array<Histogram, 2> histograms;
+  HistogramWriter writer;
+  for (int index = 0; index < 1000; ++index) writer.Record(histograms[index % 2], index * 1us, 3);
+  writer.Flush();
+  writer.Flush();
+  EXPECT_EQ(histograms[0].count(), 1500U);
+  EXPECT_EQ(histograms[1].count(), 1500U);
+  EXPECT_EQ(histograms[0].maximum(), 998us);
+  EXPECT_EQ(histograms[1].maximum(), 999us);
+}
+
 TEST(HistogramTest, PercentilesAreCloseUpperBounds) {
   Random random(1);
   std::array<Histogram, 2> halves;
