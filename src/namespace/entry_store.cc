@@ -51,10 +51,10 @@ EntryStore::EntryStore(const EntryTree& tree, const pb::NamespaceState& state)
 
 std::optional<DirectoryCache::Directory> EntryStore::CacheDirectory(
     const EntryLookup& lookup) const {
-  const auto& [key, exists, entry] = lookup;
-  if (!exists || !entry.attributes.is_directory() || entry.delegated) return std::nullopt;
+  const StoredEntry& entry = lookup.entry;
+  if (!lookup.exists || !entry.attributes.is_directory() || entry.delegated) return std::nullopt;
   const DirectoryCache::Directory directory{entry.attributes.id, entry.children_key};
-  directory_cache_.Insert(key, directory, tree_.entry_count());
+  directory_cache_.Insert(lookup.key, directory, tree_.entry_count());
   return directory;
 }
 

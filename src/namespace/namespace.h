@@ -95,7 +95,8 @@ class Namespace {
 
   // Also sets `position`, for PutEntry or EraseEntry of `slot.key`.
   void LoadEntryForWrite(EntrySlot& slot, EntryPosition& position) const {
-    slot.exists = slot.parent.found() && tree().FindForWrite(slot.key, slot.entry, position);
+    slot.exists = false;
+    if (slot.parent.found()) tree().FindForWrite(slot, position);
   }
 
   void FindEntry(std::string_view path, EntrySlot& slot) const {

@@ -65,8 +65,9 @@ class EntryTree {
   // Overwrites `entry` and returns true if `key` exists. Reuses the capacity of `entry`.
   bool Find(const EntryKey& key, StoredEntry& entry) const;
 
-  // Like Find, and sets `position` for a Put or an Erase of `key`.
-  bool FindForWrite(const EntryKey& key, StoredEntry& entry, EntryPosition& position) const;
+  // Runs Find for `lookup`, and sets `position` for a Put or an Erase of its key. It is fastest
+  // after PrefetchLeaves of the same lookup.
+  void FindForWrite(EntryLookup& lookup, EntryPosition& position) const;
 
   // Runs Find for each of up to kMaxBatchSize `lookups`, and overlaps their cache misses.
   void FindMany(std::span<EntryLookup* const> lookups) const;
@@ -117,7 +118,7 @@ class EntryTree {
   friend class EntryTreeWriter;
   friend class EntryTreeLoader;
 
-  void SeekPosition(const EntryKey& key, EntryPosition& position) const;
+  void SeekPosition(const EntryKey& key, EntryPosition& position, uint64_t path_hint = 0) const;
 
   // Returns `known` if it is current, and otherwise `buffer` with the position of `key`.
   EntryPosition& GetCurrentPosition(const EntryKey& key, EntryPosition* known,

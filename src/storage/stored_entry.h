@@ -38,6 +38,8 @@ struct EntryLookup {
   EntryKey key;
   bool exists = false;
   StoredEntry entry;  // Valid if `exists`.
+  // The slots of a recent descent to `key`, which shorten the next one. Any value is safe.
+  uint64_t path_hint = 0;
 };
 
 // The arguments are valid during the call. Returning false ends the scan.

@@ -33,6 +33,7 @@ WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironme
     source_.path = request.path;
     source_.parent = resolved->parent;
     source_.key = resolved->key;
+    source_.path_hint = resolved->path_hint;
   } else {
     name_space_.ResolveParent(request.path, source_);
   }

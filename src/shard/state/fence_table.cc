@@ -30,9 +30,10 @@ void FenceTable::Add(pb::Fence fence) {
 bool FenceTable::Covers(uint64_t hash_seed, const Request& write) const {
   const auto first = fences_.upper_bound(write.write_id.issued_at_us);
   if (first == fences_.end() || !write.write_id.obeys_fences) return false;
-  const RouteKey key = GetRouteKey(hash_seed, write);
   return std::any_of(first, fences_.end(), [&](const auto& item) {
     const pb::Fence& fence = item.second;
+    if (!HasPathPrefix(write.path, fence.prefix())) return false;
+    const RouteKey key = GetRouteKey(hash_seed, write);
     return HasPathPrefix(key.directory, fence.prefix()) &&
            HashRange{fence.first_hash(), fence.last_hash()}.Contains(
                GetFragmentHash(hash_seed, key, fence.prefix()));

@@ -60,13 +60,16 @@ bool EntryTree::Find(const EntryKey& key, StoredEntry& entry) const {
   return leaf != nullptr && leaf->Find(key, leaf->PrefetchRecord(key.hash), entry);
 }
 
-void EntryTree::SeekPosition(const EntryKey& key, EntryPosition& position) const {
-  pages_.Seek(key, position.cursor_);
+void EntryTree::SeekPosition(const EntryKey& key, EntryPosition& position,
+                             uint64_t path_hint) const {
+  // The descent that has left a hint has loaded its pages too.
+  const bool is_loaded = pages_.FollowHint(key, path_hint, position.cursor_);
+  if (!is_loaded) pages_.Seek(key, position.cursor_);
   position.change_count_ = pages_.change_count();
   position.is_found_ = false;
   const Leaf* leaf = position.cursor_.leaf;
   if (leaf == nullptr) return;
-  leaf->PrefetchContents();
+  if (!is_loaded) leaf->PrefetchContents();
   const auto [slot, found] = leaf->FindPosition(key);
   position.slot_ = slot;
   position.is_found_ = found;
@@ -79,11 +82,10 @@ EntryPosition& EntryTree::GetCurrentPosition(const EntryKey& key, EntryPosition*
   return buffer;
 }
 
-bool EntryTree::FindForWrite(const EntryKey& key, StoredEntry& entry,
-                             EntryPosition& position) const {
-  SeekPosition(key, position);
-  if (position.is_found_) position.cursor_.leaf->DecodeEntry(position.slot_, entry);
-  return position.is_found_;
+void EntryTree::FindForWrite(EntryLookup& lookup, EntryPosition& position) const {
+  SeekPosition(lookup.key, position, lookup.path_hint);
+  lookup.exists = position.is_found_;
+  if (lookup.exists) position.cursor_.leaf->DecodeEntry(position.slot_, lookup.entry);
 }
 
 void EntryTree::FindMany(std::span<EntryLookup* const> lookups) const {
@@ -97,7 +99,7 @@ void EntryTree::FindMany(std::span<EntryLookup* const> lookups) const {
     slot_masks[index] = leaves[index]->PrefetchRecord(lookups[index]->key.hash);
   }
   for (size_t index = 0; index < lookups.size(); ++index) {
-    auto& [key, exists, entry] = *lookups[index];
+    auto& [key, exists, entry, path_hint] = *lookups[index];
     exists = leaves[index]->Find(key, slot_masks[index], entry) || Find(key, entry);
   }
 }

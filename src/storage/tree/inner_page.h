@@ -41,6 +41,13 @@ struct InnerPage : Page {
     return std::min<size_t>(group + CountSeparators<kGroupSize>(group, 1, prefix), slot_count - 1);
   }
 
+  // Returns true if every key with `prefix` below this page belongs below child `slot`.
+  bool IsOnlySlotOf(size_t slot, KeyPrefix prefix) const {
+    const size_t next_slot = (slot + 1) % kFanout;
+    return (slot < slot_count) & ((slot == 0) | (GetSeparator(slot) < prefix)) &
+           ((next_slot == 0) | (prefix < GetSeparator(next_slot)));
+  }
+
   // Counts the separators at most `prefix` among `kCount` slots that start at `begin` and are
   // `stride` apart, except for the first.
   template <size_t kCount>

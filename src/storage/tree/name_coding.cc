@@ -1,6 +1,7 @@
 #include "storage/tree/name_coding.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "storage/tree/unaligned.h"
 
@@ -32,6 +33,32 @@ constexpr auto kHexPairs = [] {
 }();
 
 uint8_t GetCode(char symbol) { return kCodes[static_cast<uint8_t>(symbol)]; }
+
+// Returns the number of equal bytes at the starts of `left` and `right`.
+size_t CountCommonPrefix(std::string_view left, std::string_view right) {
+  const size_t max_length = std::min(left.size(), right.size());
+  size_t length = 0;
+  for (; length + sizeof(uint64_t) <= max_length; length += sizeof(uint64_t)) {
+    const uint64_t difference =
+        LoadUnaligned<uint64_t>(&left[length]) ^ LoadUnaligned<uint64_t>(&right[length]);
+    if (difference != 0) return length + std::countr_zero(difference) / 8;
+  }
+  while (length < max_length && left[length] == right[length]) ++length;
+  return length;
+}
+
+size_t CountCommonSuffix(std::string_view left, std::string_view right) {
+  const size_t max_length = std::min(left.size(), right.size());
+  size_t length = 0;
+  for (; length + sizeof(uint64_t) <= max_length; length += sizeof(uint64_t)) {
+    const size_t offset = length + sizeof(uint64_t);
+    const uint64_t difference = LoadUnaligned<uint64_t>(&left[left.size() - offset]) ^
+                                LoadUnaligned<uint64_t>(&right[right.size() - offset]);
+    if (difference != 0) return length + std::countl_zero(difference) / 8;
+  }
+  while (length < max_length && left.rbegin()[length] == right.rbegin()[length]) ++length;
+  return length;
+}
 
 void PackInfix(std::string_view infix, NameBuffer& buffer, PackedName& packed) {
   NameBuffer codes;
@@ -108,11 +135,9 @@ std::string_view MakeNameTemplate(std::string_view name, NameBuffer& buffer) {
 }
 
 PackedName PackName(std::string_view name, std::string_view name_template, NameBuffer& buffer) {
-  const size_t prefix_length = std::ranges::mismatch(name, name_template).in1 - name.begin();
+  const size_t prefix_length = CountCommonPrefix(name, name_template);
   const std::string_view remainder = name.substr(prefix_length);
-  const auto suffix_end = std::mismatch(remainder.rbegin(), remainder.rend(),
-                                        name_template.rbegin(), name_template.rend());
-  const size_t suffix_length = suffix_end.first - remainder.rbegin();
+  const size_t suffix_length = CountCommonSuffix(remainder, name_template);
   PackedName packed;
   // The two lengths take two bytes, so shorter affixes save nothing.
   if (prefix_length + suffix_length > 2) {

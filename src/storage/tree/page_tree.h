@@ -68,11 +68,14 @@ class PageTree {
     return cursor;
   }
   void Seek(const EntryKey& key, Cursor& cursor) const;
+  // Sets `cursor` as Seek does if the separators prove that `path_hint` leads to `key`, and
+  // otherwise returns false.
+  bool FollowHint(const EntryKey& key, uint64_t path_hint, Cursor& cursor) const;
   Cursor SeekFirst() const;
 
   // Descends for all keys one level at a time, so that the cache misses of a level overlap. It
   // ignores names, so a key whose prefix equals a separator may be in an earlier leaf than the
-  // result. Requires a tree that is not empty.
+  // result. Sets each `path_hint`. Requires a tree that is not empty.
   LeafBatch SeekMany(std::span<EntryLookup* const> lookups) const;
 
   // Replaces the slots from `begin` up to `end` of the leaf at `cursor` with those of `builder`, or

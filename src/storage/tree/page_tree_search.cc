@@ -1,5 +1,7 @@
 // The members of PageTree and Cursor that do not modify the tree.
 
+#include <bit>
+
 #include "base/check.h"
 #include "storage/tree/inner_page.h"
 #include "storage/tree/leaf.h"
@@ -10,6 +12,11 @@ namespace {
 
 // The levels above these hold a few dozen pages, which the keys of a batch share.
 constexpr size_t kColdLevelCount = 3;
+
+// A path hint has the slot in the parent of the leaf in its lowest bits. A tree that it could not
+// describe would not fit into memory.
+constexpr unsigned kHintSlotBitCount = std::countr_zero(InnerPage::kFanout);
+constexpr size_t kMaxHintHeight = 64 / kHintSlotBitCount;
 
 // `height` is the number of levels between `page` and the leaves.
 void PrefetchPage(const Page* page, size_t height) {
@@ -77,6 +84,23 @@ void PageTree::Seek(const EntryKey& key, Cursor& cursor) const {
   cursor.leaf = static_cast<Leaf*>(page);
 }
 
+bool PageTree::FollowHint(const EntryKey& key, uint64_t path_hint, Cursor& cursor) const {
+  if (height_ > kMaxHintHeight) return false;
+  const KeyPrefix prefix = GetKeyPrefix(key);
+  Page* page = root_;
+  for (size_t depth = 0; depth < height_; ++depth) {
+    auto* inner = static_cast<InnerPage*>(page);
+    const size_t slot =
+        (path_hint >> (height_ - depth - 1) * kHintSlotBitCount) % InnerPage::kFanout;
+    if (!inner->IsOnlySlotOf(slot, prefix)) return false;
+    cursor.steps[depth] = {inner, slot};
+    page = inner->children[slot];
+  }
+  cursor.height = height_;
+  cursor.leaf = static_cast<Leaf*>(page);
+  return true;
+}
+
 Cursor PageTree::SeekFirst() const {
   Cursor cursor;
   cursor.height = height_;
@@ -91,7 +115,10 @@ PageTree::LeafBatch PageTree::SeekMany(std::span<EntryLookup* const> lookups) co
   for (size_t height = height_; height > 0; --height) {
     for (size_t index = 0; index < lookups.size(); ++index) {
       const auto* inner = static_cast<const InnerPage*>(pages[index]);
-      pages[index] = inner->children[inner->FindSlot(GetKeyPrefix(lookups[index]->key))];
+      EntryLookup& lookup = *lookups[index];
+      const size_t slot = inner->FindSlot(GetKeyPrefix(lookup.key));
+      lookup.path_hint = lookup.path_hint << kHintSlotBitCount | slot;
+      pages[index] = inner->children[slot];
     }
     // A prefetch that misses the TLB cannot retire, so only a tight loop overlaps all page walks.
     const std::span children(pages.data(), lookups.size());

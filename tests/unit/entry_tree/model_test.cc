@@ -98,9 +98,12 @@ class EntryTreeModelTest : public testing::TestWithParam<KeySpace> {
   // Other writes and a compaction may expire the position before its use, and a copy may share its
   // pages.
   void WriteAtPosition(const ModelKey& key) {
-    StoredEntry entry;
+    EntryLookup lookup{.key = ToEntryKey(key), .path_hint = random_.GenerateBelow(1 << 15)};
+    if (random_.GenerateBelow(2) == 0) tree_.PrefetchLeaves(std::array{&lookup});
     EntryPosition position;
-    ASSERT_EQ(tree_.FindForWrite(ToEntryKey(key), entry, position), model_.contains(key));
+    tree_.FindForWrite(lookup, position);
+    const StoredEntry& entry = lookup.entry;
+    ASSERT_EQ(lookup.exists, model_.contains(key));
     ASSERT_TRUE(entry == (model_.contains(key) ? model_.at(key) : StoredEntry()));
     const uint64_t choice = random_.GenerateBelow(8);
     const ModelKey neighbor(std::get<0>(key), std::get<1>(key), "0");
