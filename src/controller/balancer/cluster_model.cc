@@ -366,6 +366,7 @@ void ClusterModel::AddUsage(Shard& shard, const ResourceUsage& usage) {
   for (Node* node : shard.replicas) {
     node->entry_count += usage.entry_count;
     node->cpu += shard.GetCpuOn(*node, usage);
+    node->unspread_cpu += node == shard.leader ? usage.cpu : usage.follower_cpu;
   }
 }
 

@@ -35,6 +35,7 @@ class ClusterModel {
     double process_utilization = 0;  // From the last report.
     double loop_utilization = 0;     // Measured and smoothed.
     double cpu = 0;                  // In the units of the replicas' reports.
+    double unspread_cpu = 0;         // What `cpu` would be without read plans on followers.
     double utilization_per_core = 0;
     Duration overload_duration{};   // For which the prediction has exceeded utilization_limit().
     bool is_shedding_load = false;  // A shard that it leads has just moved load away.

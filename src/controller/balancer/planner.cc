@@ -156,6 +156,16 @@ void PlanSplit(PlanningRound& round, Partition& partition, PartitionOrigin origi
                   usage, origin, place_piece, reason);
 }
 
+// Followers serve reads only while the leader is overloaded, so their present shares make a
+// transfer look smaller than it is.
+bool WouldWorsenOverload(const ClusterModel& model, const Shard& shard, const Node& new_leader) {
+  const Node& old_leader = *shard.leader;
+  const double new_cpu = new_leader.unspread_cpu + shard.usage.cpu - shard.usage.follower_cpu;
+  return new_leader.utilization_per_core * new_cpu >
+         std::max(old_leader.utilization_per_core * old_leader.unspread_cpu,
+                  model.utilization_limit());
+}
+
 Candidate FindBestLeader(PlanningRound& round, const Shard& shard) {
   Candidate best;
   // Placement is already moving the leadership.
@@ -163,7 +173,8 @@ Candidate FindBestLeader(PlanningRound& round, const Shard& shard) {
   // The leader keeps its role while it sends a snapshot, whose load would move with the role.
   if (shard.has_learner) return best;
   for (Node* node : shard.replicas) {
-    if (node != shard.leader && node->can_lead && !round.HasRecentlyLed(*node, shard)) {
+    if (node != shard.leader && node->can_lead && !round.HasRecentlyLed(*node, shard) &&
+        !WouldWorsenOverload(round.model(), shard, *node)) {
       best.KeepBetter({.gain = EvaluateLeaderChange(round.model(), shard, *node), .leader = node});
     }
   }

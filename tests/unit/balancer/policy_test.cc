@@ -173,6 +173,15 @@ TEST_P(PolicyTest, NodeThatLeadsTwoShardsTransfersOneInsteadOfMovingData) {
   EXPECT_LE(cluster_.GetLoadImbalance(), 1.25);
 }
 
+// The read plan ends with the transfer, and the new leader would then have two whole shards.
+TEST_P(PolicyTest, ReadPlanDoesNotJustifyASecondLeadershipOnABusyNode) {
+  cluster_.SetFollowerShare(1, 0.4);
+  cluster_.SetFollowerShare(2, 0.45);
+  cluster_.SetFollowerShare(3, 0.45);
+  cluster_.SetFollowerShare(kNodeCount, 0.8);
+  EXPECT_EQ(cluster_.Replay(MakeUniformTrace(kCpu), 20s).leader_change_count, 0);
+}
+
 TEST_P(PolicyTest, NodeThatServesReadsAsAFollowerShedsItsOwnLoad) {
   cluster_.SetFollowerShare(1, 0.6);
   EXPECT_GT(cluster_.Replay(MakeUniformTrace(kCpu), 1s).mean_imbalance, 1.4);
