@@ -40,4 +40,10 @@ void ResetAllocatorDecayTime() {
   if (mallctl != nullptr) SetDecayTime(ReadSetting<ssize_t>("opt.dirty_decay_ms"));
 }
 
+void UseExclusiveAllocatorArena() {
+  if (mallctl == nullptr) return;
+  auto index = ReadSetting<unsigned>("arenas.create");
+  mallctl("thread.arena", nullptr, nullptr, &index, sizeof(index));
+}
+
 }  // namespace ridgeway

@@ -12,4 +12,8 @@ bool SetAllocatorDecayTime(std::optional<std::chrono::milliseconds> decay_time);
 // Restores the decay time of the program's malloc_conf.
 void ResetAllocatorDecayTime();
 
+// Gives the calling thread an arena of jemalloc that no other thread allocates from, so that it
+// does not wait for the locks of a preempted thread. Does nothing in a program without jemalloc.
+void UseExclusiveAllocatorArena();
+
 }  // namespace ridgeway

@@ -1,11 +1,12 @@
 #include "storage/tree/arena_pool.h"
 
 #include <chrono>
-#include <condition_variable>
 #include <mutex>
 #include <new>
 #include <utility>
 #include <vector>
+
+#include "base/priority_mutex.h"
 
 namespace ridgeway::tree {
 namespace {
@@ -17,8 +18,8 @@ constexpr std::chrono::seconds kIdleDelay{2};
 constexpr size_t kBasePageBytes = 4096;
 
 struct ArenaPool {
-  std::mutex mutex;
-  std::condition_variable has_changed;
+  PriorityMutex mutex;
+  NonblockingCondition has_changed;
   std::vector<void*> spares;
   std::vector<std::function<void()>> tasks;
   bool is_maintained = false;
@@ -34,14 +35,14 @@ ArenaPool& GetPool() {
 }
 
 // Releases `lock`. Returns null on failure.
-char* MapArena(ArenaPool& pool, std::unique_lock<std::mutex>& lock) {
+char* MapArena(ArenaPool& pool, std::unique_lock<PriorityMutex>& lock) {
   const bool is_latency_sensitive = pool.is_latency_sensitive();
   lock.unlock();
   return pool.mapper.MapArena(is_latency_sensitive);
 }
 
 // MADV_POPULATE_WRITE would hold the address space's lock, and block other threads' mmap calls.
-void* MapResidentArena(ArenaPool& pool, std::unique_lock<std::mutex>& lock) {
+void* MapResidentArena(ArenaPool& pool, std::unique_lock<PriorityMutex>& lock) {
   char* arena = MapArena(pool, lock);
   for (size_t offset = 0; arena != nullptr && offset < kArenaBytes; offset += kBasePageBytes) {
     arena[offset] = 0;
@@ -56,7 +57,7 @@ void* PopSpare(ArenaPool& pool) {
   return arena;
 }
 
-void RunNextTask(ArenaPool& pool, std::unique_lock<std::mutex>& lock) {
+void RunNextTask(ArenaPool& pool, std::unique_lock<PriorityMutex>& lock) {
   std::function<void()> task = std::move(pool.tasks.back());
   pool.tasks.pop_back();
   lock.unlock();
@@ -69,7 +70,7 @@ void RunNextTask(ArenaPool& pool, std::unique_lock<std::mutex>& lock) {
 void* AcquireArena() {
   ArenaPool& pool = GetPool();
   std::unique_lock lock(pool.mutex);
-  pool.has_changed.notify_one();
+  pool.has_changed.NotifyAll();
   void* arena = pool.spares.empty() ? MapArena(pool, lock) : PopSpare(pool);
   if (arena == nullptr) throw std::bad_alloc();
   return arena;
@@ -81,7 +82,7 @@ void ReleaseArena(void* arena) {
   const bool is_kept = pool.is_maintained || pool.spares.size() < kMaxSpareCount;
   if (is_kept) pool.spares.push_back(arena);
   lock.unlock();
-  if (is_kept) return pool.has_changed.notify_one();
+  if (is_kept) return pool.has_changed.NotifyAll();
   ArenaMapper::UnmapArena(arena);
 }
 
@@ -89,7 +90,7 @@ void SetSpareArenasEnabled(bool is_enabled) {
   ArenaPool& pool = GetPool();
   const std::lock_guard lock(pool.mutex);
   pool.keeps_spares = is_enabled;
-  if (!is_enabled) pool.has_changed.notify_one();
+  if (!is_enabled) pool.has_changed.NotifyAll();
 }
 
 void RunOnArenaThread(std::function<void()> task) {
@@ -101,7 +102,7 @@ void RunOnArenaThread(std::function<void()> task) {
   }
   pool.tasks.push_back(std::move(task));
   lock.unlock();
-  pool.has_changed.notify_one();
+  pool.has_changed.NotifyAll();
 }
 
 void MaintainArenas(std::function<bool()> is_latency_sensitive) {
@@ -114,9 +115,9 @@ void MaintainArenas(std::function<bool()> is_latency_sensitive) {
     if (!pool.tasks.empty()) {
       RunNextTask(pool, lock);
     } else if (pool.spares.size() > kIdleSpareCount) {
-      is_idle = pool.has_changed.wait_for(lock, kIdleDelay) == std::cv_status::timeout;
+      is_idle = !pool.has_changed.Wait(lock, kIdleDelay);
     } else {
-      pool.has_changed.wait(lock);
+      pool.has_changed.Wait(lock);
     }
     while (pool.keeps_spares && !is_idle && pool.spares.size() < kMinSpareCount) {
       void* arena = MapResidentArena(pool, lock);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/priority_mutex.h"
 #include "storage/tree/arena_pool.h"
 #include "storage/tree/inner_page.h"
 #include "storage/tree/leaf_builder.h"
@@ -41,7 +42,7 @@ KeyPrefix ChooseSeparator(const EntryKey& left, const EntryKey& right) {
 struct PageHeaps {
   PageHeap& GetHeap(size_t height) { return height == 0 ? leaves : inner_pages; }
 
-  std::mutex mutex;
+  PriorityMutex mutex;
   PageHeap leaves;
   PageHeap inner_pages;
 };
@@ -62,8 +63,8 @@ bool HasOtherCopy(const std::shared_ptr<PageHeaps>& heaps) {
 }
 
 // An atomic instruction waits for the cache misses of all earlier stores, so it is worth avoiding.
-std::unique_lock<std::mutex> LockHeaps(const std::shared_ptr<PageHeaps>& heaps) {
-  return HasOtherCopy(heaps) ? std::unique_lock(heaps->mutex) : std::unique_lock<std::mutex>();
+std::unique_lock<PriorityMutex> LockHeaps(const std::shared_ptr<PageHeaps>& heaps) {
+  return HasOtherCopy(heaps) ? std::unique_lock(heaps->mutex) : std::unique_lock<PriorityMutex>();
 }
 
 void ReleasePage(const std::shared_ptr<PageHeaps>& heaps, Page* page, size_t height) {

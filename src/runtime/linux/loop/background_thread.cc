@@ -51,7 +51,7 @@ BackgroundThread::~BackgroundThread() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  condition_.notify_all();
+  condition_.NotifyAll();
   thread_.join();
   if (recovery_thread_.joinable()) recovery_thread_.join();
 }
@@ -68,7 +68,7 @@ void BackgroundThread::Submit(bool is_recovery, Task work, Task done) {
     jobs_.push_back({std::move(work), std::move(done), is_recovery});
     recovery_job_count_ += is_recovery;
   }
-  condition_.notify_all();
+  condition_.NotifyAll();
 }
 
 void BackgroundThread::RunJobs(BackgroundExecutor executor) {
@@ -80,10 +80,10 @@ void BackgroundThread::RunJobs(BackgroundExecutor executor) {
   }
   std::unique_lock lock(mutex_);
   while (true) {
-    condition_.wait(lock, [&] {
-      return is_stopping_ || (!jobs_.empty() && !is_job_running_ &&
-                              (recovery_job_count_ > 0) == is_recovery_thread);
-    });
+    while (!is_stopping_ &&
+           (jobs_.empty() || is_job_running_ || (recovery_job_count_ > 0) != is_recovery_thread)) {
+      condition_.Wait(lock);
+    }
     if (is_stopping_) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
@@ -101,7 +101,7 @@ void BackgroundThread::RunJobs(BackgroundExecutor executor) {
     });
     lock.lock();
     is_job_running_ = false;
-    if (!jobs_.empty()) condition_.notify_all();
+    if (!jobs_.empty()) condition_.NotifyAll();
   }
 }
 

@@ -1,11 +1,10 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <thread>
 
+#include "base/priority_mutex.h"
 #include "runtime/event_loop.h"
 
 namespace ridgeway {
@@ -43,8 +42,8 @@ class BackgroundThread {
   void RunJobs(BackgroundExecutor executor);
 
   LinuxEventLoop& loop_;
-  std::mutex mutex_;
-  std::condition_variable condition_;
+  PriorityMutex mutex_;
+  NonblockingCondition condition_;
   std::deque<Job> jobs_;
   size_t recovery_job_count_ = 0;  // In `jobs_`.
   bool is_job_running_ = false;
