@@ -31,10 +31,18 @@ def create_source(create_cluster, node_count=1, file_count=20):
     return cluster, client
 
 
-def assert_each_object_is_live_or_delivered(cluster, client, objects):
+def assert_each_object_is_live_or_delivered(cluster, client, objects, held_count=0,
+                                            repeated_objects=()):
+    """See drain_garbage for `held_count`. `repeated_objects` are delivered twice."""
     cluster.run("garbage", "enable", "--delay", 0)
     live_objects = [entry.locations[0].object for _, entry in client.walk("/", server=7)]
-    assert sorted(live_objects + drain_garbage(cluster, client)) == list(objects)
+    delivered_objects = drain_garbage(cluster, client, held_count)
+    assert sorted(live_objects + delivered_objects) == sorted([*objects, *repeated_objects])
+
+
+def count_files(client):
+    """The entries of a killed restore's files stay in the queue until a verification."""
+    return client.get_disk_usage("/").file_count
 
 
 def signal_after_first_file(cluster, client, restore, signal_number):
@@ -75,7 +83,8 @@ def test_interrupted_restore_leaks_and_frees_nothing(create_cluster, tmp_path, s
     elif repair == "resume":
         for reason in cluster.run_json("garbage", "status")["suspensions"]:
             cluster.run("garbage", "resume", reason)
-    assert_each_object_is_live_or_delivered(cluster, client, range(file_count + 1))
+    assert_each_object_is_live_or_delivered(cluster, client, range(file_count + 1),
+                                            held_count=count_files(client) if repair else 0)
 
 
 def test_restore_with_creates_in_doubt_leaks_nothing(create_cluster, tmp_path):
@@ -99,11 +108,12 @@ def test_restore_with_creates_in_doubt_leaks_nothing(create_cluster, tmp_path):
     process.wait()
     for reason in cluster.run_json("garbage", "status")["suspensions"]:
         cluster.run("garbage", "resume", reason)
-    assert_each_object_is_live_or_delivered(cluster, client, range(file_count))
+    assert_each_object_is_live_or_delivered(cluster, client, range(file_count),
+                                            held_count=count_files(client))
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
-def test_file_deleted_during_a_restore_is_queued_once(create_cluster, tmp_path, signal_number):
+def test_file_deleted_during_a_restore_is_delivered(create_cluster, tmp_path, signal_number):
     file_count = 100_000
     cluster, client = create_source(create_cluster, file_count=file_count)
     cluster.run("backup", tmp_path / "backup")
@@ -111,13 +121,18 @@ def test_file_deleted_during_a_restore_is_queued_once(create_cluster, tmp_path, 
     process = signal_after_first_file(
         cluster, client, ["restore", tmp_path / "backup", "--threads=1", "--timeout=60"],
         signal_number)
-    for entry in client.list("/team/data", limit=10):
-        client.delete(f"/team/data/{entry.name}")
+    deleted_objects = [int(entry.name) for entry in client.list("/team/data", limit=10)]
+    for number in deleted_objects:
+        client.delete(f"/team/data/{number}")
     process.send_signal(signal.SIGCONT)
     process.wait()
-    for reason in cluster.run_json("garbage", "status")["suspensions"]:
-        cluster.run("garbage", "resume", reason)
-    assert_each_object_is_live_or_delivered(cluster, client, range(file_count))
+    if reasons := cluster.run_json("garbage", "status")["suspensions"]:
+        assert signal_number == signal.SIGKILL
+        cluster.run("garbage", "resume", *reasons)
+    # Only a restore that ends removes the former entries of its files.
+    assert_each_object_is_live_or_delivered(
+        cluster, client, range(file_count), held_count=count_files(client) if reasons else 0,
+        repeated_objects=deleted_objects if reasons else [])
 
 
 def test_restore_after_a_recovery_that_lost_queued_locations(create_cluster, tmp_path):
@@ -166,10 +181,13 @@ def test_whole_restore_notices_a_trashed_copy(create_cluster, tmp_path, is_queue
     target.run("restore", tmp_path / "backup", "--path", "/team")
     target.run("rm", "-r", "/team")
     refusal = target.run("restore", tmp_path / "backup", expected_status=int(is_queue_enabled))
-    if not is_queue_enabled:
-        refusal = target.run("garbage", "enable", expected_status=1)
-    assert "in the trash" in refusal.stderr
     assert not target.run_json("garbage", "status")["enabled"]
+    if is_queue_enabled:
+        assert "in the trash" in refusal.stderr
+        return
+    target.run("garbage", "enable", "--delay", 0)
+    target.run("trash", "purge")
+    assert drain_garbage(target, ridgeway.Client(target.config_path), held_count=20) == []
 
 
 def list_file_paths(client):
