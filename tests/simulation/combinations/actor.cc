@@ -35,7 +35,8 @@ class Actor::Context final : public ClientContext::Impl, private EventLoop {
     std::vector<Address> seeds;
     seeds.reserve(config.seeds.size());
     for (const std::string& seed : config.seeds) seeds.push_back(*Address::Parse(seed));
-    return CreateAsyncClient(*this, actor_.process_.CreateClientTransport(), {seeds}, config);
+    return CreateAsyncClient(*this, actor_.process_.CreateClientTransport(actor_.principal_),
+                             {seeds}, config);
   }
 
  private:
@@ -80,6 +81,11 @@ void Actor::AddSeeds(const std::vector<Address>& addresses) {
     if (std::ranges::count(config_.seeds, address.ToString()) == 0)
       config_.seeds.push_back(address.ToString());
   }
+}
+
+void Actor::SetCredential(Principal principal, std::string credential_path) {
+  principal_ = std::move(principal);
+  config_.credential_path = std::move(credential_path);
 }
 
 Actor::~Actor() { SetEnvironment(nullptr); }

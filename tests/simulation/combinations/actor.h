@@ -23,6 +23,13 @@ class Actor final : public Environment, private ContextFactory {
   // For the configuration files that it loads later.
   void AddSeeds(const std::vector<Address>& addresses);
 
+  // Its later clients have `principal` instead of the admin role. Commands read the grants from
+  // `credential_path`.
+  void SetCredential(Principal principal, std::string credential_path);
+
+  const Principal& principal() const { return principal_; }
+  const std::string& credential_path() const { return config_.credential_path; }
+
   bool is_finished() const { return fiber_ == nullptr; }
   const Address& address() const { return process_.GetAddress(); }
   const std::string& standard_output() const { return standard_output_; }
@@ -56,6 +63,7 @@ class Actor final : public Environment, private ContextFactory {
   Simulator& simulator_;
   Process& process_;
   ClientConfig config_;
+  Principal principal_{"admin", Role::kAdmin};
   std::unique_ptr<Fiber> fiber_;
   Scheduler::EventId resumption_ = 0;  // 0 while the body runs, and after it has returned.
   std::string standard_output_;

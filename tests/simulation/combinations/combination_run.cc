@@ -29,7 +29,6 @@ class CombinationRun {
  public:
   CombinationRun(uint64_t seed, const CombinationOptions& options)
       : script_(options.script), world_(seed, options.prints_trace) {
-    world_.throttles_long_outages = options.throttles_long_outages;
     for (const auto& [name, type] : GetFeatureTypes()) {
       const bool is_drawn = script_ ? name.starts_with("check_")
                                     : world_.simulator().GetRandom().GenerateBool(type.probability);

@@ -17,9 +17,6 @@ struct CombinationOptions {
   std::set<std::string> required_features;
   std::set<std::string> excluded_features;
   bool prints_trace = false;
-  // Reduces the load in the middle of an outage of minutes. At the full rate, such a seed can take
-  // over 10 minutes of CPU time.
-  bool throttles_long_outages = false;
   // For a regression test. If set, it replaces the active phase, and only the checkers and the
   // required features run.
   std::function<void(World&, Actor&)> script;

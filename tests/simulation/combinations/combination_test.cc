@@ -16,9 +16,8 @@ class CombinationRangeTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(CombinationRangeTest, KeepsEveryPromise) {
   for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
-    EXPECT_EQ(RunCombination(seed, {.throttles_long_outages = true}).failure, "")
-        << "ridgeway-simulate-combinations --throttle-long-outages --trace --seeds 1 --first-seed "
-        << seed;
+    EXPECT_EQ(RunCombination(seed).failure, "")
+        << "ridgeway-simulate-combinations --trace --seeds 1 --first-seed " << seed;
   }
 }
 
@@ -27,8 +26,7 @@ INSTANTIATE_TEST_SUITE_P(FixedSeeds, CombinationRangeTest,
 
 TEST(CombinationTest, OneSeedGivesOneRunWithAllFeatures) {
   const std::vector<std::string> names = ListFeatureNames();
-  const CombinationOptions options{.required_features = {names.begin(), names.end()},
-                                   .throttles_long_outages = true};
+  const CombinationOptions options{.required_features = {names.begin(), names.end()}};
   for (uint64_t seed = 1; seed <= (kSeedsPerTest + 4) / 5; ++seed) {
     EXPECT_EQ(RunCombination(seed, options).trace_hash, RunCombination(seed, options).trace_hash)
         << "seed " << seed;

@@ -44,10 +44,8 @@ class Feature {
  protected:
   TimePoint Now() const { return world_.Now(); }
 
-  // Sleeps for up to twice `mean_delay`, which is at least 5 s while the features are throttled.
-  // Returns false once the active phase has ended.
+  // Sleeps for up to twice `mean_delay`. Returns false once the active phase has ended.
   bool WaitForNextAction(Actor& actor, Duration mean_delay) {
-    if (world_.IsThrottled()) mean_delay = std::max<Duration>(mean_delay, 5s);
     return world_.SleepWhileActive(actor, random_.GenerateDuration({}, 2 * mean_delay));
   }
 

@@ -14,8 +14,6 @@ int main(int argument_count, char** arguments) {
   app.add_option("--without", options.excluded_features, "Features that no seed has")
       ->check(CLI::IsMember(ListFeatureNames()));
   app.add_flag("--trace", options.prints_trace, "Print each call, command, fault and commit");
-  app.add_flag("--throttle-long-outages", options.throttles_long_outages,
-               "Reduce the load in the middle of an outage of minutes, as the fixed seeds do");
   return RunSeedProgram(app, argument_count, arguments,
                         [&](uint64_t seed) { return RunCombination(seed, options); });
 }

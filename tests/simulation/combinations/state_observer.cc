@@ -8,14 +8,43 @@
 namespace ridgeway::simulation {
 namespace {
 
-void AddEntry(std::string path, const StoredEntry& stored, std::map<EntryId, EntryView>& entries) {
-  const Entry& entry = stored.attributes;
-  EntryView view{std::move(path), entry.is_directory(), entry.size, entry.version,
+EntryView MakeEntryView(std::string_view path, const Entry& entry) {
+  EntryView view{std::string(path), entry.is_directory(), entry.size, entry.version,
                  entry.is_shared()};
   for (const Location& location : entry.locations) {
     if (location.server == kTrackedServer) view.objects.push_back(location.object);
   }
-  entries.emplace(entry.id, std::move(view));
+  return view;
+}
+
+bool IsViewOf(const EntryView& view, std::string_view path, const Entry& entry) {
+  auto object = view.objects.begin();
+  for (const Location& location : entry.locations) {
+    if (location.server != kTrackedServer) continue;
+    if (object == view.objects.end() || *object++ != location.object) return false;
+  }
+  return object == view.objects.end() && view.path == path && view.size == entry.size &&
+         view.version_counter == entry.version && view.is_shared == entry.is_shared() &&
+         view.is_directory == entry.is_directory();
+}
+
+void MarkAllEntriesChanged(const ShardView& before, ShardView& after) {
+  std::set<EntryId> ids;
+  for (const auto& [id, entry] : before.entries) ids.insert(id);
+  for (const auto& [id, entry] : after.entries) ids.insert(id);
+  after.changed_ids.assign(ids.begin(), ids.end());
+}
+
+void ReadQueuedObjects(const ShardState& state, uint64_t first_sequence, ShardView& view) {
+  const auto add_objects = [&](uint64_t sequence, std::span<const Location> locations) {
+    for (const Location& location : locations) {
+      if (location.server == kTrackedServer) view.queued_objects[sequence] = location.object;
+      ++sequence;
+    }
+    return true;
+  };
+  state.name_space.store().garbage_queue().Scan(first_sequence, UINT64_MAX, state.name_space.tree(),
+                                                add_objects);
 }
 
 IntentView ReadIntent(const pb::Intent& intent, const EntryTree& tree) {
@@ -30,7 +59,7 @@ IntentView ReadIntent(const pb::Intent& intent, const EntryTree& tree) {
       intent.has_staged() ? staged.prepared().route().prefix() : intent.destination().path();
   if (path.empty()) return view;
   const auto add_entry = [&](const auto&, const StoredEntry& entry) {
-    AddEntry(path, entry, view.incoming_entries);
+    view.incoming_entries.emplace(entry.attributes.id, MakeEntryView(path, entry.attributes));
     return true;
   };
   RIDGEWAY_CHECK(VisitEntryBatch(intent.destination().entries(), add_entry).ok());
@@ -61,6 +90,16 @@ TimePoint ShardView::GetEarliestDecisionTime(TimePoint now) const {
 bool ShardView::HasLockOn(std::string_view path) const {
   return std::ranges::any_of(intents,
                              [&](const auto& item) { return item.second.LocksPath(path); });
+}
+
+std::vector<std::pair<EntryId, const EntryView&>> ShardView::SelectEntries(
+    const std::vector<EntryId>& ids) const {
+  std::vector<std::pair<EntryId, const EntryView&>> selected;
+  for (const EntryId entry_id : ids) {
+    if (const auto entry = entries.find(entry_id); entry != entries.end())
+      selected.emplace_back(entry_id, entry->second);
+  }
+  return selected;
 }
 
 void StateObserver::PollReplicas() {
@@ -96,7 +135,7 @@ void StateObserver::PollReplicas() {
 
 void StateObserver::UpdateShard(NodeId node, const raft::Group& group, const ShardState& state) {
   ShardView& view = shards_[state.shard()];
-  const ShardView previous = std::exchange(
+  ShardView previous = std::exchange(
       view, {.id = state.shard(),
              .index = group.GetAppliedIndex(),
              .term = group.GetTerm(),
@@ -106,23 +145,57 @@ void StateObserver::UpdateShard(NodeId node, const raft::Group& group, const Sha
              .garbage = state.name_space.store().garbage_queue().header(),
              .candidate_count = state.name_space.store().candidate_queue().location_count(),
              .transactions = state.transactions});
-  const EntryTree& tree = state.name_space.tree();
+  EntryCache& cache = entry_caches_[view.id];
+  view.entries.swap(previous.entries);
+  previous.entries.swap(cache.previous_entries);
+  UpdateEntries(state, cache, view);
+  if (previous.is_offline() || view.is_offline() || previous.incarnation() != view.incarnation())
+    MarkAllEntriesChanged(previous, view);
+  ReadQueuedObjects(state, previous.garbage.next_sequence(), view);
+  for (const auto& [id, intent] : state.intents.intents()) {
+    IntentView& intent_view = view.intents[id] = ReadIntent(intent, state.name_space.tree());
+    intent_view.prepare_time =
+        previous.intents.contains(id) ? previous.intents.at(id).prepare_time : simulator_.Now();
+  }
+  shard_changed.Emit(previous, view);
+  cache.previous_entries.swap(previous.entries);
+  for (const EntryId id : view.changed_ids) cache.previous_entries.erase(id);
+  for (const auto& [id, entry] : view.SelectEntries(view.changed_ids))
+    cache.previous_entries.emplace(id, entry);
+}
+
+void StateObserver::UpdateEntries(const ShardState& state, EntryCache& cache, ShardView& view) {
+  const uint64_t step = ++step_count_;
+  size_t visited_count = 0;
+  const auto visit_entry = [&](std::string_view path, const Entry& entry) {
+    EntryCache::Slot& slot = cache.slots[entry.id];
+    if (std::exchange(slot.step, step) == step) return;
+    ++visited_count;
+    if (slot.entry != nullptr && IsViewOf(*slot.entry, path, entry)) return;
+    slot.entry = &(view.entries[entry.id] = MakeEntryView(path, entry));
+    view.changed_ids.push_back(entry.id);
+  };
   std::vector<Partition*> partitions = state.name_space.partitions().FindBelow("/");
   std::ranges::copy(state.name_space.partitions().FindBelow(kTrashPath),
                     std::back_inserter(partitions));
   for (const Partition* partition : partitions) {
     view.partitions.push_back(partition->ToProto(view.id));
-    VisitRelativePaths(tree, {partition->directory_key, partition->range},
-                       [&](std::string_view relative_path, const StoredEntry& entry) {
-                         AddEntry(JoinPath(partition->prefix, relative_path), entry, view.entries);
-                       });
+    std::string path = IsRootPath(partition->prefix) ? "/" : partition->prefix + "/";
+    VisitRelativePaths(
+        state.name_space.tree(), {partition->directory_key, partition->range},
+        [&, prefix_bytes = path.size()](std::string_view relative_path, const StoredEntry& entry) {
+          visit_entry(path.erase(prefix_bytes).append(relative_path), entry.attributes);
+        });
   }
-  for (const auto& [id, intent] : state.intents.intents()) {
-    IntentView& intent_view = view.intents[id] = ReadIntent(intent, tree);
-    intent_view.prepare_time =
-        previous.intents.contains(id) ? previous.intents.at(id).prepare_time : simulator_.Now();
+  if (visited_count < cache.slots.size()) {
+    absl::erase_if(cache.slots, [&](const auto& item) {
+      if (item.second.step == step) return false;
+      view.entries.erase(item.first);
+      view.changed_ids.push_back(item.first);
+      return true;
+    });
   }
-  shard_changed.Emit(previous, view);
+  std::ranges::sort(view.changed_ids);
 }
 
 void StateObserver::DropShardsAbove(ShardId last_shard) {
@@ -130,7 +203,9 @@ void StateObserver::DropShardsAbove(ShardId last_shard) {
     ShardView& view = shards_.rbegin()->second;
     const ShardView previous = std::exchange(view, {.id = shards_.rbegin()->first});
     view.recovery.set_incarnation(previous.incarnation() + 1);
+    MarkAllEntriesChanged(previous, view);
     shard_changed.Emit(previous, view);
+    entry_caches_.erase(view.id);
     shards_.erase(std::prev(shards_.end()));
   }
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <optional>
 #include <set>
@@ -52,7 +55,11 @@ struct ShardView {
   pb::RecoveryState recovery;
   pb::GarbageQueueHeader garbage;
   uint64_t candidate_count = 0;
-  std::map<EntryId, EntryView> entries;  // Live or in the trash.
+  std::map<uint64_t, ObjectId> queued_objects;  // Those that the step has added, by sequence.
+  std::map<EntryId, EntryView> entries;         // Live or in the trash.
+  // Sorted. The entries that the step to this view has added, changed or removed. In a step of an
+  // offline shard, those of both views.
+  std::vector<EntryId> changed_ids;
   std::vector<pb::Partition> partitions;
   std::map<uint64_t, IntentView> intents;
   std::map<uint64_t, pb::Transaction> transactions;
@@ -64,6 +71,11 @@ struct ShardView {
   // step was decided no earlier.
   TimePoint GetEarliestDecisionTime(TimePoint now) const;
   bool HasLockOn(std::string_view path) const;
+
+  // Returns those of `ids` that the view has. With the `changed_ids` of a step, a checker takes
+  // time in proportion to the step, and not to the shard.
+  std::vector<std::pair<EntryId, const EntryView&>> SelectEntries(
+      const std::vector<EntryId>& ids) const;
 };
 
 // Reads the committed state out of the replicas after every event. The checkers compare the answers
@@ -102,11 +114,25 @@ class StateObserver {
   Signal<ShardView, ShardView> shard_changed;
 
  private:
+  // Spares each step a new map of all entries.
+  struct EntryCache {
+    struct Slot {
+      EntryView* entry = nullptr;  // In the shard's view.
+      uint64_t step = 0;           // The last one that has visited it.
+    };
+
+    absl::flat_hash_map<EntryId, Slot> slots;
+    std::map<EntryId, EntryView> previous_entries;  // Between steps, equal to those of the view.
+  };
+
   void UpdateShard(NodeId node, const raft::Group& group, const ShardState& state);
+  void UpdateEntries(const ShardState& state, EntryCache& cache, ShardView& view);
 
   Simulator& simulator_;
   SimulatedCluster& cluster_;
   std::map<ShardId, ShardView> shards_;
+  std::map<ShardId, EntryCache> entry_caches_;
+  uint64_t step_count_ = 0;
   uint64_t led_shard_mask_ = 0;
   uint64_t topology_checksum_ = 0;
   TimePoint last_transition_time_;

@@ -11,8 +11,7 @@ namespace ridgeway::simulation {
 namespace {
 
 constexpr Duration kPhasePollInterval = 500ms;
-// The features run at their full rate for this long after the start of a long outage, and
-// before and after its end.
+// The active phase lasts this much longer than an outage of minutes.
 constexpr Duration kOutageMargin = 10s;
 
 int RunProgram(const std::vector<std::string>& arguments) {
@@ -93,10 +92,6 @@ void World::ExtendActivePhase(Duration min_remaining_time) {
 }
 
 void World::ExtendForLongOutage(Duration outage_duration) {
-  if (throttles_long_outages) {
-    throttle_start_ = std::max(active_end_, GetRunningTime() + kOutageMargin);
-    throttle_end_ = GetRunningTime() + outage_duration - kOutageMargin;
-  }
   ExtendActivePhase(outage_duration + kOutageMargin);
 }
 
@@ -174,6 +169,7 @@ CommandRecord World::RunCommand(Actor& caller, std::string_view command_line,
         caller.Wake();
       },
       target);
+  program.SetCredential(caller.principal(), caller.credential_path());
   while (should_interrupt && !*exit_status && !should_interrupt()) caller.Block(1ms);
   if (!should_interrupt || *exit_status ||
       (simulator_.GetRandom().GenerateBool(0.5) && program.Interrupt())) {
@@ -212,8 +208,6 @@ bool World::TryBeginExclusiveFault() {
 
 void World::ForbidOtherFaults() {
   forbids_faults_ = true;
-  if (GetRunningTime() < std::exchange(throttle_end_, {}))
-    active_end_ = std::max(throttle_start_, GetRunningTime() + kOutageMargin);
   faults_->EndAllFaults();
 }
 

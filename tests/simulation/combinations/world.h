@@ -73,14 +73,8 @@ class World {
   void ExtendActivePhase(Duration min_remaining_time);
   bool IsActive() const { return !has_failed() && GetRunningTime() < active_end_; }
 
-  // Extends the active phase beyond an outage of minutes. The features are throttled from the end
-  // of the normal phase until shortly before the outage ends, because each commit costs the
-  // checkers time in proportion to the number of entries. ForbidOtherFaults ends the outage and the
-  // extension.
+  // Extends the active phase beyond an outage of minutes.
   void ExtendForLongOutage(Duration outage_duration);
-  bool IsThrottled() const {
-    return throttle_start_ <= GetRunningTime() && GetRunningTime() < throttle_end_;
-  }
 
   // Returns false, and early, if the active phase ends.
   bool SleepWhileActive(Actor& actor, Duration duration);
@@ -102,7 +96,8 @@ class World {
   Actor& StartActor(std::function<void(Actor&)> body, SimulatedCluster* target = nullptr);
 
   // Runs the product's command line, which is split at spaces, against `target` or this cluster.
-  // It gets SIGINT or SIGKILL once `should_interrupt` returns true.
+  // It has the credential of `caller`, and gets SIGINT or SIGKILL once `should_interrupt` returns
+  // true.
   CommandRecord RunCommand(Actor& caller, std::string_view command_line,
                            const std::function<bool()>& should_interrupt = nullptr,
                            SimulatedCluster* target = nullptr);
@@ -153,7 +148,6 @@ class World {
 
   // Data may then expire late, and the times in reports may be wrong.
   bool has_wrong_clock = false;
-  bool throttles_long_outages = false;  // See CombinationOptions.
   // The last time at which a node had been short of memory for long enough to purge the trash.
   TimePoint last_shortage_time;
 
@@ -178,8 +172,6 @@ class World {
   size_t domain_count_ = 0;
   Duration skipped_time_{};
   Duration active_end_{};
-  Duration throttle_start_{};
-  Duration throttle_end_{};
   bool has_exclusive_fault_ = false;
   bool forbids_faults_ = false;
   std::string failure_;

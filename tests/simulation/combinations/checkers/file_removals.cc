@@ -1,3 +1,6 @@
+#include <fstream>
+#include <nlohmann/json.hpp>
+
 #include "base/name_hash.h"
 #include "base/path.h"
 #include "simulation/combinations/feature.h"
@@ -8,7 +11,7 @@ namespace ridgeway::simulation {
 namespace {
 
 // A live file leaves the namespace of an online shard only through a call that may have succeeded.
-// A clone also removes the staged copies beside its destination.
+// A clone also removes the staged copies beside its destination, and a mirror what its input lacks.
 class FileRemovalChecker final : public Feature {
  public:
   using Feature::Feature;
@@ -18,6 +21,11 @@ class FileRemovalChecker final : public Feature {
     world_.observer().shard_changed.Subscribe(this, &FileRemovalChecker::CheckRemovals);
     world_.command_started.Subscribe([this](const CommandRecord& command) {
       if (command.arguments[0] == "clone") doubtful_destinations_.insert(command.arguments.back());
+      if (command.HasArgument("--mirror")) RecordMirror(command);
+    });
+    world_.command_ended.Subscribe([this](const CommandRecord& command) {
+      if (command.HasArgument("--mirror") && command.has_succeeded())
+        mirrors_.erase(command.start_time);
     });
     world_.clients().call_ended.Subscribe([this](const CallRecord& call) {
       if (call.operation == "clone" && !call.status.ok())
@@ -26,6 +34,24 @@ class FileRemovalChecker final : public Feature {
   }
 
  private:
+  struct Mirror {
+    std::string directory;
+    std::set<std::string> input_paths;
+  };
+
+  void RecordMirror(const CommandRecord& command) {
+    Mirror& mirror = mirrors_[command.start_time] = {command.arguments.back()};
+    std::ifstream input(command.arguments[1]);
+    for (std::string line; std::getline(input, line);)
+      mirror.input_paths.insert(nlohmann::json::parse(line).at("path").get<std::string>());
+  }
+
+  bool MayMirrorRemove(const std::string& path) const {
+    return std::ranges::any_of(mirrors_, [&](const auto& item) {
+      return HasPathPrefix(path, item.second.directory) && !item.second.input_paths.contains(path);
+    });
+  }
+
   static bool IsStagedFor(std::string_view destination, std::string_view path) {
     return path.starts_with(
         fmt::format("{}{}{:08x}-", GetParentPath(destination), kStagingComponent,
@@ -44,9 +70,9 @@ class FileRemovalChecker final : public Feature {
 
   void CheckRemovals(const ShardView& before, const ShardView& after) {
     if (before.is_offline() || before.incarnation() != after.incarnation()) return;
-    for (const auto& [id, entry] : before.entries) {
+    for (const auto& [id, entry] : before.SelectEntries(after.changed_ids)) {
       if (entry.is_directory || after.entries.contains(id) || IsTrashPath(entry.path) ||
-          world_.observer().HasCopyOf(id) ||
+          world_.observer().HasCopyOf(id) || MayMirrorRemove(entry.path) ||
           std::ranges::any_of(doubtful_destinations_,
                               [&path = entry.path](const std::string& destination) {
                                 return IsStagedFor(destination, path);
@@ -64,6 +90,7 @@ class FileRemovalChecker final : public Feature {
   CallLog* calls_ = nullptr;
   // Of the clones that may have failed or been killed, whose removals can arrive at any later time.
   std::set<std::string> doubtful_destinations_;
+  std::map<TimePoint, Mirror> mirrors_;  // Likewise, by their start times.
 };
 
 const FeatureRegistration<FileRemovalChecker> kRegistration("check_file_removals", 1);

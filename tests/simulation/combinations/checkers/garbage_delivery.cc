@@ -75,7 +75,7 @@ class GarbageDeliveryChecker final : public Feature {
 
   // No signal tells of a release on a shard that has another owner.
   void RecordSharedReleases(const ShardView& before, const ShardView& after) {
-    for (const auto& [entry_id, entry] : before.entries) {
+    for (const auto& [entry_id, entry] : before.SelectEntries(after.changed_ids)) {
       const auto later = after.entries.find(entry_id);
       for (const ObjectId id : entry.objects) {
         const ObjectStore::Object& object = store_->GetObject(id);

@@ -31,7 +31,7 @@ class IdentifierChecker final : public Feature {
   // A counter that is too low would repeat a value only at a later write, which few runs have.
   void CheckCounters(const ShardView& before, const ShardView& after) {
     if (after.is_offline() || after.index == 0) return;
-    for (const auto& [id, entry] : after.entries) {
+    for (const auto& [id, entry] : after.SelectEntries(after.changed_ids)) {
       uint64_t& max_counter = max_version_counters_[id];
       if (before.is_offline() && !entry.is_directory && entry.version_counter < max_counter) {
         world_.Fail("the recovery set the version of {} back from {} to {}", entry.path,

@@ -40,17 +40,18 @@ class RecoveryReportChecker final : public Feature {
 
   void RecordPaths(const ShardView& before, const ShardView& after) {
     const bool is_recovering = !recoveries_->current().lost_states.empty();
-    for (const auto& [id, entry] : before.entries) {
+    for (const auto& [id, entry] : before.SelectEntries(after.changed_ids)) {
       if (is_recovering && !before.is_offline() && !after.entries.contains(id))
         absences_[{after.id, id}].push_back({.start_time = Now()});
     }
-    for (const auto& [id, entry] : after.entries) {
+    for (const auto& [id, entry] : after.SelectEntries(after.changed_ids)) {
       if (const auto absence = absences_.find({after.id, id}); absence != absences_.end())
         absence->second.back().end_time = std::min(absence->second.back().end_time, Now());
-      if (is_recovering) surviving_ids_.insert(id);
-      if (!before.is_offline() && placements_[id].path != entry.path)
+      if (!after.is_offline() && placements_[id].path != entry.path)
         placements_[id] = {entry.path, Now()};
     }
+    if (!is_recovering) return;
+    for (const auto& [id, entry] : after.entries) surviving_ids_.insert(id);
   }
 
   void CheckReport(const RecoveryRecord& recovery) {

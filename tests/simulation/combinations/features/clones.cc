@@ -104,7 +104,7 @@ class Clones final : public Feature {
   // The other workloads rename and restore any path, and so does ShareFile. A clone's own rename is
   // no call of theirs.
   void CheckPublishedFiles(const ShardView& before, const ShardView& after) {
-    for (const auto& [id, entry] : after.entries) {
+    for (const auto& [id, entry] : after.SelectEntries(after.changed_ids)) {
       const ObjectStore::OrphanedCopy* copy = store_->FindOrphanedCopy(id);
       if (copy == nullptr || !copy->lacks_source) continue;
       const std::string former_path = std::exchange(orphan_paths_[id], entry.path);
@@ -190,9 +190,15 @@ class Clones final : public Feature {
   void CheckMarksAreKept(const ShardView& before, const ShardView& after) {
     if (after.is_offline() || before.incarnation() != after.incarnation()) {
       last_recovery_time_ = Now();
+      recorded_shards_.clear();
       return marked_ids_.clear();
     }
-    for (const auto& [id, entry] : after.entries) {
+    if (recorded_shards_.insert(after.id).second) {
+      for (const auto& [id, entry] : after.entries) {
+        if (entry.is_shared) marked_ids_.insert(id);
+      }
+    }
+    for (const auto& [id, entry] : after.SelectEntries(after.changed_ids)) {
       const auto earlier = before.entries.find(id);
       const bool is_new = earlier == before.entries.end();
       if (entry.is_shared) {
@@ -209,6 +215,7 @@ class Clones final : public Feature {
   CallLog* calls_ = nullptr;
   std::map<EntryId, std::string> orphan_paths_;
   std::set<EntryId> marked_ids_;
+  std::set<ShardId> recorded_shards_;  // Those whose marks `marked_ids_` has.
   TimePoint last_recovery_time_;
   int staged_count_ = 0;
   int sweep_count_ = 0;  // Of those that run.

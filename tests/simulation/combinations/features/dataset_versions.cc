@@ -177,7 +177,7 @@ class DatasetVersions final : public Feature {
       for (const auto& [entry_id, entry] : view.incoming_entries) merged_ids.insert(entry_id);
     }
     const auto check_entries = [&](const ShardView& shard, const ShardView& other) {
-      for (const auto& [id, entry] : shard.entries) {
+      for (const auto& [id, entry] : shard.SelectEntries(after.changed_ids)) {
         if (merged_ids.contains(id) && !before.entries.contains(id)) continue;
         const auto found = other.entries.find(id);
         if ((found == other.entries.end() || found->second.path != entry.path ||

@@ -8,8 +8,8 @@
 namespace ridgeway::simulation {
 namespace {
 
-// An administrator exports a directory, and imports that export after its files were removed or
-// renamed. Some imports are interrupted or killed. None accepts freed data.
+// An administrator exports a directory, and imports or mirrors that export after its files were
+// removed, renamed or changed. Some imports are interrupted or killed. None accepts freed data.
 class Imports final : public Feature {
  public:
   using Feature::Feature;
@@ -21,9 +21,10 @@ class Imports final : public Feature {
       if (!exported.has_succeeded()) continue;
       const std::string file_name = world_.CreateFileName();
       std::ofstream(file_name) << exported.output;
-      RemoveOrRename(actor, directory);
+      const bool is_mirror = random_.GenerateBool(0.4);
+      if (!is_mirror || random_.GenerateBool(0.3)) RemoveOrRename(actor, directory);
       actor.Sleep(random_.GenerateDuration({}, 500ms));
-      if (AreDeliveriesKnown()) ImportFile(actor, file_name);
+      if (AreDeliveriesKnown()) ImportFile(actor, file_name, is_mirror ? directory : "");
     }
   }
 
@@ -48,14 +49,19 @@ class Imports final : public Feature {
     });
   }
 
-  void ImportFile(Actor& actor, const std::string& file_name) {
-    const std::string command = "import --keep-going --threads 1 --timeout 2 " + file_name;
+  void ImportFile(Actor& actor, const std::string& file_name, const std::string& mirror_path) {
+    std::string command = "import " + file_name + " --keep-going --threads 1 --timeout 2";
+    if (!mirror_path.empty()) command += " --mirror " + mirror_path;
     if (random_.GenerateBool(0.3)) {
       world_.RunCommand(actor, command, world_.CreateTimeout(random_.GenerateDuration({}, 80ms)));
       if (random_.GenerateBool(0.5)) return;
     }
-    if (world_.RunCommand(actor, command).has_succeeded())
+    if (!world_.RunCommand(actor, command).has_succeeded()) return;
+    if (mirror_path.empty()) {
       RIDGEWAY_COVER("combination.export_imported");
+    } else {
+      RIDGEWAY_COVER("combination.export_mirrored");
+    }
   }
 
   PathGenerator paths_{world_};

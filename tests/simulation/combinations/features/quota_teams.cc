@@ -14,7 +14,6 @@ class QuotaTeams final : public Feature {
 
   void RunActivePhase(Actor& actor) override {
     for (int number = 0; world_.IsActive(); ++number) {
-      if (world_.IsThrottled() && !WaitForNextAction(actor, 10s)) return;
       root_ = fmt::format("/q{}", number);
       const bool has_outage =
           outage_count_ < 2 && random_.GenerateBool(0.5) && world_.TryBeginExclusiveFault();

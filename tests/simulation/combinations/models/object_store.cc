@@ -17,20 +17,6 @@ bool ObjectStore::IsOwner(EntryId id, const EntryView& entry, ObjectId object) c
   return copy == nullptr || !copy->objects.contains(object);
 }
 
-// Sorted and distinct.
-std::vector<ObjectId> ObjectStore::ListServedObjects(const ShardView& shard) const {
-  std::vector<ObjectId> objects;
-  if (shard.is_offline()) return objects;
-  for (const auto& [id, entry] : shard.entries) {
-    for (const ObjectId object : entry.objects) {
-      if (IsOwner(id, entry, object)) objects.push_back(object);
-    }
-  }
-  std::ranges::sort(objects);
-  objects.erase(std::unique(objects.begin(), objects.end()), objects.end());
-  return objects;
-}
-
 bool ObjectStore::HasOtherMarkedFile(ObjectId object, EntryId copy_id, bool counts_orphans) const {
   const auto is_owner = [&](const auto& item) {
     return item.first != copy_id && item.second.is_shared &&
@@ -63,10 +49,14 @@ bool ObjectStore::IsWithinDelay(const Object& object) const {
   return !settings.may_be_disabled && world_.Now() < *object.loss_time + settings.min_delay;
 }
 
-void ObjectStore::RecordDuplicate(EntryId id, const EntryView& entry, ObjectId object_id) {
+void ObjectStore::RecordDuplicate(EntryId id, const EntryView& entry, ObjectId object_id,
+                                  bool is_new) {
   Object& object = objects_[object_id];
+  if (std::exchange(object.was_owned, true))
+    object.is_reused |=
+        !entry.is_shared || !HasOtherMarkedFile(object_id, id, /*counts_orphans=*/false);
   const bool is_unguarded =
-      GetBaseName(entry.path).starts_with(kDuplicatePrefix) &&
+      is_new && GetBaseName(entry.path).starts_with(kDuplicatePrefix) &&
       duplicate_names_.emplace(GetBaseName(entry.path), id).first->second == id;
   if (!is_unguarded && object.owners.empty() && !object.has_orphaned_copy) return;
   if (!object.has_duplicate) object.duplicate_time = world_.Now();
@@ -82,7 +72,7 @@ void ObjectStore::RecordDuplicate(EntryId id, const EntryView& entry, ObjectId o
   if (has_owner && !(is_unguarded && object.is_freed)) return;
   if (is_unguarded && IsWithinDelay(object)) {
     RIDGEWAY_COVER("combination.object_reused_within_delay");
-  } else if (is_unguarded || (object.has_duplicate && object.has_orphaned_copy)) {
+  } else if (is_unguarded || (is_new && object.has_duplicate && object.has_orphaned_copy)) {
     object.has_orphaned_copy = true;
     orphaned_copies_.try_emplace(id, OrphanedCopy{world_.Now()})
         .first->second.objects.insert(object_id);
@@ -90,10 +80,12 @@ void ObjectStore::RecordDuplicate(EntryId id, const EntryView& entry, ObjectId o
 }
 
 void ObjectStore::RecordSharedFiles(const ShardView& after) {
-  for (const auto& [id, entry] : after.entries) {
-    const bool is_new = known_ids_.insert(id).second;
+  for (const auto& [id, entry] : after.SelectEntries(after.changed_ids)) {
+    const bool is_new = !entry_objects_.contains(id);
+    const std::vector<ObjectId> former_objects = std::exchange(entry_objects_[id], entry.objects);
     for (const ObjectId object : entry.objects) {
-      if (is_new) RecordDuplicate(id, entry, object);
+      if (std::ranges::count(former_objects, object) == 0)
+        RecordDuplicate(id, entry, object, is_new);
     }
     if (!entry.is_shared) continue;
     const bool is_staged = entry.path.find(kStagingComponent) != std::string::npos;
@@ -120,16 +112,28 @@ const ObjectStore::OrphanedCopy* ObjectStore::FindOrphanedCopy(EntryId id) const
 
 void ObjectStore::UpdateOwners(const ShardView& before, const ShardView& after) {
   RecordSharedFiles(after);
-  const std::vector<ObjectId> old_objects = ListServedObjects(before);
-  const std::vector<ObjectId> new_objects = ListServedObjects(after);
-  for (const ObjectId id : old_objects) {
-    if (std::ranges::binary_search(new_objects, id)) continue;
+  std::map<ObjectId, int> former_counts;
+  const auto count_owners = [&](const ShardView& shard, int increment) {
+    if (shard.is_offline()) return;
+    for (const auto& [id, entry] : shard.SelectEntries(after.changed_ids)) {
+      for (const ObjectId object : entry.objects) {
+        if (!IsOwner(id, entry, object)) continue;
+        int& count = owner_counts_[{after.id, object}];
+        former_counts.try_emplace(object, count);
+        count += increment;
+      }
+    }
+  };
+  count_owners(before, -1);
+  count_owners(after, 1);
+  for (const auto& [id, former_count] : former_counts) {
+    if (former_count == 0 || owner_counts_[{after.id, id}] > 0) continue;
     objects_[id].owners.erase(after.id);
     objects_[id].loss_time = world_.Now();
     object_lost.Emit(id, before, after);
   }
-  for (const ObjectId id : new_objects) {
-    if (std::ranges::binary_search(old_objects, id)) continue;
+  for (const auto& [id, former_count] : former_counts) {
+    if (former_count > 0 || owner_counts_[{after.id, id}] == 0) continue;
     objects_[id].owners[after.id] = world_.Now();
     object_gained.Emit(id, before, after);
   }

@@ -25,6 +25,8 @@ class ObjectStore {
     bool is_freed = false;
     bool was_shared = false;
     bool has_orphaned_copy = false;
+    bool is_reused = false;  // A file has got it after its first one, and is no clone of an owner.
+    bool was_owned = false;
     bool has_duplicate = false;          // A second file has got it, and not both were marked.
     TimePoint duplicate_time;            // When that first happened.
     std::optional<TimePoint> loss_time;  // When a shard last lost it.
@@ -59,9 +61,8 @@ class ObjectStore {
 
  private:
   bool IsOwner(EntryId id, const EntryView& entry, ObjectId object) const;
-  std::vector<ObjectId> ListServedObjects(const ShardView& shard) const;
   void RecordSharedFiles(const ShardView& after);
-  void RecordDuplicate(EntryId id, const EntryView& entry, ObjectId object);
+  void RecordDuplicate(EntryId id, const EntryView& entry, ObjectId object, bool is_new);
   bool IsWithinDelay(const Object& object) const;
   bool HasFile(absl::FunctionRef<bool(const std::pair<const EntryId, EntryView>&)> is_match) const;
   bool HasOtherMarkedFile(ObjectId object, EntryId copy_id, bool counts_orphans) const;
@@ -71,7 +72,8 @@ class ObjectStore {
   World& world_;
   const GarbageSettingsModel& settings_;
   std::map<ObjectId, Object> objects_;
-  std::set<EntryId> known_ids_;
+  std::map<EntryId, std::vector<ObjectId>> entry_objects_;    // The last known ones.
+  std::map<std::pair<ShardId, ObjectId>, int> owner_counts_;  // On online shards.
   std::map<std::string, EntryId> duplicate_names_;  // A restored file has a name, but not its id.
   std::map<EntryId, OrphanedCopy> orphaned_copies_;
 };

@@ -7,11 +7,12 @@ namespace ridgeway::simulation {
 
 namespace {
 
-// Returns the former path for each id.
-std::map<std::string, std::string_view> ListTreeIds(const ShardView& shard) {
+// Returns the former path for the id of each tree whose root is one of `entry_ids`.
+std::map<std::string, std::string_view> ListTreeIds(const ShardView& shard,
+                                                    const std::vector<EntryId>& entry_ids) {
   std::map<std::string, std::string_view> ids;
   if (shard.is_offline()) return ids;
-  for (const auto& [id, entry] : shard.entries) {
+  for (const auto& [id, entry] : shard.SelectEntries(entry_ids)) {
     if (!entry.is_directory || !IsTrashPath(entry.path)) continue;
     const std::optional<TrashPath> path = ParseTrashPath(entry.path);
     if (path && path->IsTreeRoot()) ids[FormatTrashId(path->id)] = path->original_path;
@@ -36,8 +37,8 @@ TimePoint TrashModel::FindRemovalTime(const ShardView& before, std::string_view 
 
 void TrashModel::UpdateTrees(const ShardView& before, const ShardView& after) {
   if (before.incarnation() != after.incarnation()) recovery_times_[after.id] = world_.Now();
-  const auto old_ids = ListTreeIds(before);
-  const auto new_ids = ListTreeIds(after);
+  const auto old_ids = ListTreeIds(before, after.changed_ids);
+  const auto new_ids = ListTreeIds(after, after.changed_ids);
   for (const auto& [id, path] : new_ids) {
     if (!old_ids.contains(id))
       trees_[id] = {before.is_offline() ? recovery_times_[after.id] : FindRemovalTime(before, path),
