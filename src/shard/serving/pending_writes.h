@@ -95,6 +95,16 @@ class PendingWrites {
   }
 
  private:
+  // The table takes the position from all but the lowest 7 bits of a hash. So consecutive writes of
+  // a batch get adjacent slots, and share a cache miss.
+  struct KeyHash {
+    size_t operator()(const PendingWrite::Key& key) const {
+      constexpr uint64_t kRunLength = 8;
+      const auto [high, low, sequence] = key;
+      return absl::HashOf(high, low, sequence / kRunLength) ^ sequence % kRunLength;
+    }
+  };
+
   // An index that a burst has enlarged would cost each later write two cache misses.
   void ShrinkIndexIfSparse() {
     peak_count_ = std::max(peak_count_, index_.size());
@@ -106,7 +116,7 @@ class PendingWrites {
   std::deque<PendingWrite> records_;
   boost::intrusive::list<PendingWrite, boost::intrusive::constant_time_size<false>> timely_writes_;
   std::vector<PendingWrite*> free_records_;
-  absl::flat_hash_map<PendingWrite::Key, PendingWrite*> index_;
+  absl::flat_hash_map<PendingWrite::Key, PendingWrite*, KeyHash> index_;
   size_t removal_count_ = 0;  // Since the index was last considered for shrinking.
   size_t peak_count_ = 0;     // Of the writes in the index, in the same period.
 };
