@@ -37,6 +37,9 @@ constexpr int kReceptionTimeoutCount = 8;
 // A fault that outlasts the leadership by this time slows a transfer more than its restart does.
 constexpr Duration kMaxFaultySendingTime = 10s;
 
+// Of Options::min_snapshot_log_bytes. A bulk load soon outdates the snapshot of a small state.
+constexpr uint64_t kBulkLogFactor = 8;
+
 // A snapshot on an idle disk delays nothing, and shortens the next restart.
 constexpr double kIdleRatioDivisor = 8;
 
@@ -168,6 +171,10 @@ ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) con
   const bool has_shrunk = state_bytes < saved_state_bytes_ / 8 * 7;
   if (is_pinning || (host_.log->IsDiskNearlyFull() && has_shrunk)) return Urgency::kOverdue;
   double allowed_bytes = static_cast<double>(state_bytes) * host_.options.snapshot_log_ratio;
+  if (host_.log->IsBulkLoading()) {
+    allowed_bytes = std::max(
+        allowed_bytes, static_cast<double>(kBulkLogFactor * host_.options.min_snapshot_log_bytes));
+  }
   if (GetLogFillRatio(allowed_bytes) >= kOverdueFactor) return Urgency::kOverdue;
   // A restart would load the larger state into memory that other replicas may have taken since.
   if (has_shrunk && saved_state_bytes_ - state_bytes > host_.options.min_snapshot_log_bytes / 4) {

@@ -7,9 +7,9 @@
 namespace ridgeway::wal {
 
 // Bounds the log of a bulk load, which otherwise outruns the snapshots that free it. The segments
-// of large commits may hold three quarters of the states, or as little as a sixth if the disk is
-// short of space. Four segments beyond that, snapshots are forced, and after eight more, the rate
-// of each group is limited.
+// of large commits may hold three quarters of the states, or twice the states within 24 segments,
+// but as little as a sixth of them if the disk is short of space. Four segments beyond that,
+// snapshots are forced, and after eight more, the rate of each group is limited.
 class BulkLoadLimiter {
  public:
   explicit BulkLoadLimiter(uint64_t segment_bytes) : segment_bytes_(segment_bytes) {}

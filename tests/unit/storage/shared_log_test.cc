@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "storage/log/bulk_load_limiter.h"
 #include "storage/log/entry_collector.h"
 #include "unit/storage/log_harness.h"
 
@@ -225,6 +226,17 @@ TEST(BulkLoadTest, SnapshotsAreForcedLaterOnADiskWithSpace) {
   const uint64_t log_bytes = LoadedLog(1 << 30).LoadUntilPinning();
   EXPECT_GT(log_bytes, LoadedLog::kStateBytes * 3 / 4);
   EXPECT_LT(log_bytes, LoadedLog::kStateBytes * 5 / 4);
+}
+
+TEST(BulkLoadTest, SmallStateMayHaveALongerLogOnlyOnADiskWithSpace) {
+  constexpr uint64_t kMebibyte = 1 << 20;
+  wal::BulkLoadLimiter limiter(16 * kMebibyte);
+  limiter.Update(400 * kMebibyte, /*state_bytes=*/200 * kMebibyte, /*surplus_bytes=*/1ULL << 40);
+  EXPECT_FALSE(limiter.ShouldForceSnapshots());
+  limiter.Update(480 * kMebibyte, /*state_bytes=*/300 * kMebibyte, /*surplus_bytes=*/1ULL << 40);
+  EXPECT_TRUE(limiter.ShouldForceSnapshots());
+  limiter.Update(400 * kMebibyte, /*state_bytes=*/200 * kMebibyte, /*surplus_bytes=*/1 << 30);
+  EXPECT_TRUE(limiter.ShouldForceSnapshots());
 }
 
 TEST(BulkLoadTest, CompactionIsNotFollowedByAnotherForcedSnapshot) {
