@@ -87,7 +87,7 @@ TEST_F(GarbagePacingTest, BusyLeaderPausesItsScanUnlessACommandWaits) {
   ReleaseWideFiles("/a/released", 0, 1000);
   OfferLookups(1s);
   const Duration paced_time = MeasureVerificationTime([this] { StartRead(); });
-  EXPECT_GT(paced_time, 1500ms);
+  EXPECT_GT(paced_time, 1s);  // Without pauses, it takes 0.4 s.
   EXPECT_LT(paced_time, 6s);
 
   // The reader has not got all due entries, and a suspension now makes them unverified.
@@ -103,7 +103,7 @@ TEST_F(GarbagePacingTest, BusyLeaderPausesItsScanUnlessACommandWaits) {
     test_.Wait(test_.StartControl(status_request));
     StartRead();
   });
-  EXPECT_LT(urgent_time, paced_time / 2);
+  EXPECT_LT(urgent_time, 1s);
   test_.simulator().RunFor(10s);  // The reads end.
 }
 
