@@ -19,6 +19,11 @@ constexpr Duration kMinQueueDelay = 3ms;
 constexpr double kMinOverflowLossRatio = 0.1;
 constexpr double kLossWeight = 0.05;
 constexpr Duration kRandomLossLifetime = 500ms;
+// A round trip passes two queues of each link. Delays that vary by a larger factor are jitter.
+constexpr int kMaxQueueCount = 4;
+// While the backlog drains, a short queue is often empty and still drops the peaks of the traffic.
+constexpr Duration kDrainPeriod = 10s;
+constexpr double kMinDrainLossRatio = 0.02;
 // TCP repeats a lost heartbeat after 200 ms, and then after twice as long.
 constexpr Duration kOverflowDelay = 300ms;
 constexpr Duration kMinPeakDelay = 20ms;
@@ -28,6 +33,7 @@ constexpr Duration kMaxSendInterval = 2s;
 // In seconds of the interval for each second.
 constexpr double kMaxGrowthRate = 0.5;
 constexpr double kDecayRate = 0.15;
+constexpr double kIdleDecayRatio = 0.3;  // Of the interval, in addition, without a standing queue.
 // A transfer over TCP keeps a queue that no send interval shortens.
 constexpr int kMaxIntervalPerExcessDelay = 20;
 
@@ -45,7 +51,8 @@ uint64_t LinkCongestion::AddProbe(NodeId peer, TimePoint now) {
 
 // Only the reply to a later probe shows a loss, so a peer that is down shows none. Nor do the
 // probes from before its return.
-void LinkCongestion::OnReply(NodeId peer_id, uint64_t probe_id, TimePoint now) {
+void LinkCongestion::OnReply(NodeId peer_id, uint64_t probe_id, TimePoint now,
+                             Duration loop_delay) {
   constexpr ptrdiff_t kMaxCountedLossCount = 2;
   const auto entry = peers_.find(peer_id);
   if (entry == peers_.end()) return;
@@ -60,8 +67,10 @@ void LinkCongestion::OnReply(NodeId peer_id, uint64_t probe_id, TimePoint now) {
   const Duration round_trip = now - probe->sent_at;
   peer.probes.erase(peer.probes.begin(), std::next(probe));
   peer.min_round_trip = std::min(peer.min_round_trip, round_trip);
-  const Duration delay = round_trip - peer.min_round_trip;
-  if (delay <= kMinQueueDelay && loss_ratio_ > kMinOverflowLossRatio) {
+  const Duration delay = std::max(round_trip - peer.min_round_trip - loop_delay, 0ns);
+  mean_delay_ += (delay - mean_delay_) / 16;
+  if (delay <= std::max(kMinQueueDelay, mean_delay_ / kMaxQueueCount) &&
+      loss_ratio_ > kMinOverflowLossRatio) {
     random_loss_expiry_ = now + kRandomLossLifetime;
   }
   if (now < std::exchange(peer.replied_at, now) + kMinReplyGap && !delays_.empty()) {
@@ -89,7 +98,8 @@ void LinkCongestion::Update(TimePoint now) {
   const bool has_queue = delay > kMinQueueDelay;
   const bool is_overflowing =
       has_queue && loss_ratio_ > kMinOverflowLossRatio && now >= random_loss_expiry_;
-  if (!is_overflowing && delay <= kTargetDelay) uncongested_at_ = now;
+  if (!IsActive()) uncongested_at_ = now;
+  if (is_overflowing) drain_expiry_ = now + kDrainPeriod;
   if (!has_queue || is_overflowing) lossless_delay_since_ = now;
   if (now > lossless_delay_since_ + kMaxLosslessDelayDuration) {
     lossless_delay_since_ = now;
@@ -100,6 +110,9 @@ void LinkCongestion::Update(TimePoint now) {
 
   peak_delay_ -= elapsed / 8;
   if (is_overflowing) peak_delay_ = std::max(peak_delay_, delay + kOverflowDelay);
+  if (now < drain_expiry_ && loss_ratio_ > kMinDrainLossRatio) {
+    peak_delay_ = std::max(peak_delay_, kOverflowDelay);
+  }
   if (delay > kMinPeakDelay) peak_delay_ = std::max(peak_delay_, delay);
   peak_delay_ = std::clamp(peak_delay_, 0ns, kMaxPeakDelay);
 }
@@ -112,7 +125,10 @@ void LinkCongestion::UpdateSendInterval(Duration delay, bool is_overflowing, Dur
     RIDGEWAY_COVER("node.link_is_congested");
     integral_ += FromSeconds(kMaxGrowthRate * ToSeconds(elapsed));
   } else {
-    integral_ -= FromSeconds(kDecayRate * ToSeconds(elapsed));
+    const double idle_rate = delay <= kMinQueueDelay || updated_at_ < random_loss_expiry_
+                                 ? kIdleDecayRatio * ToSeconds(integral_)
+                                 : 0;
+    integral_ -= FromSeconds((kDecayRate + idle_rate) * ToSeconds(elapsed));
   }
   integral_ = std::clamp(integral_, 0ns, kMaxSendInterval);
   send_interval_ = std::min(integral_ + excess, kMaxSendInterval);

@@ -20,7 +20,9 @@ class LinkCongestion {
  public:
   // Returns the id of the probe.
   uint64_t AddProbe(NodeId peer, TimePoint now);
-  void OnReply(NodeId peer, uint64_t probe_id, TimePoint now);
+
+  // `loop_delay` is the part of the round trip in which the probe or its reply waited for a loop.
+  void OnReply(NodeId peer, uint64_t probe_id, TimePoint now, Duration loop_delay = {});
 
   // Call this about every 10 ms.
   void Update(TimePoint now);
@@ -35,7 +37,7 @@ class LinkCongestion {
   // True if the last reply was delayed, so that a queue may be forming.
   bool IsLastReplyDelayed(TimePoint now) const;
 
-  // The last time at which the queue neither overflowed nor exceeded its target delay.
+  // The last time at which IsActive was false.
   TimePoint uncongested_at() const { return uncongested_at_; }
 
  private:
@@ -62,6 +64,8 @@ class LinkCongestion {
   TimePoint lossless_delay_since_;
   TimePoint random_loss_expiry_;  // A probe has found no queue although others were lost.
   TimePoint uncongested_at_;
+  TimePoint drain_expiry_;
+  Duration mean_delay_{};
   Duration integral_{};
   Duration send_interval_{};
   Duration peak_delay_{};

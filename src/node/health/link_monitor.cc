@@ -22,6 +22,10 @@ constexpr int kNoticeCopyCount = 4;
 // The send interval would have relieved the link in this time, if clients had filled it.
 constexpr Duration kMaxReliefDuration = 10s;
 
+Duration ReadDelay(ByteReader& reader) {
+  return static_cast<int64_t>(std::min(reader.ReadVarint(), kMaxStatedDelayMs)) * 1ms;
+}
+
 }  // namespace
 
 bool LinkMonitor::IsCongestedByLoad() const {
@@ -45,11 +49,20 @@ void LinkMonitor::StartIfBusy() {
 }
 
 void LinkMonitor::StartTimer() {
-  if (!timer_.IsRunning()) timer_.Start(kTickInterval, [this] { RunTick(); });
+  if (timer_.IsRunning()) return;
+  next_tick_time_ = dependencies_.loop.Now() + kTickInterval;
+  timer_.Start(kTickInterval, [this] { RunTick(); });
+}
+
+// A message that is read now has waited about as long as the tick just before or after it.
+Duration LinkMonitor::GetLoopDelay() const {
+  if (!timer_.IsRunning()) return {};
+  return std::max(tick_lateness_, dependencies_.loop.Now() - next_tick_time_);
 }
 
 void LinkMonitor::RunTick() {
   const TimePoint now = dependencies_.loop.Now();
+  tick_lateness_ = std::max(now - next_tick_time_, 0ns);
   congestion_.Update(now);
   PublishResults();
   absl::erase_if(peer_delay_expiries_, [&](const auto& item) {
@@ -105,6 +118,7 @@ void LinkMonitor::SendMessage(NodeId peer, MessageType type, uint64_t probe_id) 
   AppendFixed(type, body);
   AppendVarint(probe_id, body);
   AppendVarint(congestion_.GetPeakDelay() / 1ms, body);
+  AppendVarint(GetLoopDelay() / 1ms, body);
   dependencies_.messenger.SendOnChannel(peer, PeerPriority::kDatagramOnly,
                                         PeerChannel::kLinkMonitor, {}, body);
 }
@@ -113,12 +127,14 @@ void LinkMonitor::HandleMessage(NodeId sender, std::string_view body) {
   ByteReader reader(body);
   const auto type = reader.ReadFixed<MessageType>();
   const uint64_t probe_id = reader.ReadVarint();
-  const Duration delay =
-      static_cast<int64_t>(std::min(reader.ReadVarint(), kMaxStatedDelayMs)) * 1ms;
+  const Duration delay = ReadDelay(reader);
+  const Duration peer_loop_delay = ReadDelay(reader);
   if (!reader.ok()) return;
   const TimePoint now = dependencies_.loop.Now();
   if (type == MessageType::kProbe) SendMessage(sender, MessageType::kReply, probe_id);
-  if (type == MessageType::kReply) congestion_.OnReply(sender, probe_id, now);
+  if (type == MessageType::kReply) {
+    congestion_.OnReply(sender, probe_id, now, GetLoopDelay() + peer_loop_delay);
+  }
   if (delay > 0ns) {
     peer_delay_expiries_[sender] = now + kPeerDelayLifetime;
     StartTimer();

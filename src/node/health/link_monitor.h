@@ -32,7 +32,7 @@ class LinkMonitor {
 
   void HandleMessage(NodeId sender, std::string_view body);
 
-  bool IsCongested() const { return congestion_.GetSendInterval() > 0ns; }
+  bool IsCongested() const { return congestion_.IsActive(); }
 
   // False if only this link stays congested despite the send interval. Other traffic may fill it.
   bool IsCongestedByLoad() const;
@@ -45,6 +45,7 @@ class LinkMonitor {
 
   void StartIfBusy();
   void StartTimer();
+  Duration GetLoopDelay() const;
   void RunTick();
   void PublishResults();
   void ProbeNextPeer();
@@ -55,6 +56,8 @@ class LinkMonitor {
   std::vector<NodeId> remaining_peers_;  // Of the current round of probes.
   uint64_t frame_count_ = 0;
   TimePoint counted_since_;
+  TimePoint next_tick_time_;
+  Duration tick_lateness_{};  // Of the last tick.
   Duration published_send_interval_{};
   Duration announced_delay_{};                              // To all peers.
   absl::btree_map<NodeId, TimePoint> peer_delay_expiries_;  // Of the peers that state a delay.

@@ -83,8 +83,28 @@ TEST_F(CongestedLinkTest, BurstIntoMediumQueuesDeposesNoLeader) {
   EXPECT_EQ(ExpectRecoveryFromBurst(kNodeCount, {kLinkBytesPerSecond, 100ms}, kRate), 0U);
 }
 
-TEST_F(CongestedLinkTest, ClusterRecoversFromABurstIntoShortQueues) {
-  ExpectRecoveryFromBurst(kNodeCount, {kLinkBytesPerSecond, 10ms}, 12'000);
+TEST_F(CongestedLinkTest, BurstIntoShortQueuesDeposesNoLeader) {
+  EXPECT_EQ(ExpectRecoveryFromBurst(kNodeCount, {kLinkBytesPerSecond, 10ms}, 12'000), 0U);
+}
+
+// Such a queue can fill before six probes have returned, so the burst may still depose leaders.
+TEST_F(CongestedLinkTest, LightlyLoadedNodesRecoverFromABurstOnSlowLinks) {
+  ExpectRecoveryFromBurst(kNodeCount, {0.3 * kLinkBytesPerSecond, 500ms}, 1200);
+}
+
+// Without a gap in the congestion, the nodes must not take their lost probes for a fault.
+TEST_F(CongestedLinkTest, LastingOverloadKeepsItsGoodputAndItsLeaders) {
+  OpenLoopLoad load(test_, 1000);
+  load.OfferRequests(start_request_, kRate, 1500ms);
+  LimitLinks(kNodeCount, {kLinkBytesPerSecond, 10ms});
+  const uint64_t term_sum = SumTerms();
+  const TimePoint begin = load.OfferRequests(start_request_, 2 * kRate, 15s);
+  EXPECT_EQ(SumTerms(), term_sum);
+  for (TimePoint time = begin; time < begin + 15s; time += 3s) {
+    EXPECT_GT(load.GetGoodput(time, time + 3s), kRate);
+  }
+  load.Summarize(begin);
+  EXPECT_TRUE(test_.cluster().WaitUntilSettled(10min));
 }
 
 TEST_F(CongestedLinkTest, BurstOnOneLinkDeposesNoLeader) {
@@ -100,6 +120,23 @@ TEST_F(CongestedLinkTest, SaturatedCpuIsNoCongestion) {
   test_.simulator().GetCpuCosts() = {};
   ASSERT_GT(load.Summarize(begin).p50_ms, 100);
   EXPECT_EQ(CountCongestedTicks(), initial_count);
+}
+
+// The nodes take turns on one core, so every probe waits for two of them.
+TEST_F(CongestedLinkTest, StarvedCoresAreNoCongestion) {
+  OpenLoopLoad load(test_, 100);
+  load.OfferRequests(start_request_, kRate, 200ms);
+  const uint64_t initial_count = CountCongestedTicks();
+  for (size_t index = 0; index < kNodeCount; ++index) test_.cluster().GetMachine(index).Pause();
+  for (size_t turn = 0; turn < 200; ++turn) {
+    Machine& machine = test_.cluster().GetMachine(turn % kNodeCount);
+    machine.Resume();
+    load.OfferRequests(start_request_, kRate, 15ms);
+    machine.Pause();
+  }
+  for (size_t index = 0; index < kNodeCount; ++index) test_.cluster().GetMachine(index).Resume();
+  EXPECT_EQ(CountCongestedTicks(), initial_count);
+  EXPECT_TRUE(test_.cluster().WaitUntilSettled(10min));
 }
 
 TEST_F(CongestedLinkTest, FailoverWithoutCongestionIsNotDelayed) {
