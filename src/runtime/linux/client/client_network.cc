@@ -24,6 +24,8 @@ constexpr Duration kMaxHoldTime = 2s;
 // be paused; if it is only busy, the other fetches are abandoned before they cost much.
 constexpr Duration kMinFetchInterval = 10ms;
 constexpr Duration kMaxFetchInterval = 3s;
+// No frame waits for a renewal, and the clients of a job renew at about the same time.
+constexpr Duration kMaxRenewalInterval = 3s;
 
 // While another client of the host fetches a ticket, the host's cache is polled, at intervals that
 // grow with the wait. After kMaxLockHoldTime, one more client fetches; after kMaxSharedFetchWait,
@@ -146,13 +148,13 @@ class LinuxClientTransport final : public ClientTransport,
       AdoptRenewedCredentials();
     }
     if (!binding_.CheckChosen()) return HoldFrame(node, destination, frame, delivery);
-    if (UsesStream(node, frame, delivery)) {
-      LoadSharedStateOnce();
-      return streams_.SendFrame(node, destination, frame);
-    }
+    if (TrySendOnStream(node, destination, frame, delivery)) return;
     const TimePoint now = shared_.loop.Now();
-    if (!HasTicket(now) || now >= renewal_time_ || datagram_count_ >= kMaxDatagramsPerTicket ||
+    if (!HasTicket(now) || datagram_count_ >= kMaxDatagramsPerTicket ||
         IsSharedTicketSuspect(now)) {
+      FetchTicket(node, now);
+    } else if (now >= renewal_time_) {
+      renewal_time_ = now + std::min(kMaxRenewalInterval, (ticket_expiry_ - now) / 4);
       FetchTicket(node, now);
     }
     if (HasTicket(now)) SendDatagram(node, destination, frame, now);
@@ -254,9 +256,37 @@ class LinuxClientTransport final : public ClientTransport,
            now - unresponsive_since_ >= kSharedTicketTimeout;
   }
 
-  bool UsesStream(const Address& node, std::string_view frame, Delivery delivery) {
-    return delivery == Delivery::kStream || frame.size() > kMaxDatagramFrameBytes ||
-           shared_.force_tcp || shared_.probe.CheckUdpBlocked(node);
+  // Returns false if the frame must go in a datagram.
+  //
+  // All clients lose UDP together, and their handshakes can take the nodes far longer than the
+  // outage. So a frame that waits for one is also sent as a datagram, whose reply cancels it.
+  bool TrySendOnStream(const Address& node, GroupId destination, std::string_view frame,
+                       Delivery delivery) {
+    const bool needs_stream =
+        delivery == Delivery::kStream || frame.size() > kMaxDatagramFrameBytes || shared_.force_tcp;
+    if (!needs_stream && !shared_.probe.CheckUdpBlocked(node)) {
+      // A ping may have been answered while the nodes drop the requests as stale.
+      if (has_fallback_handshakes_) CancelFallbackHandshakes();
+      return false;
+    }
+    LoadSharedStateOnce();
+    if (needs_stream) {
+      streams_.SendFrame(node, destination, frame);
+    } else if (!streams_.SendFallbackFrame(node, destination, frame)) {
+      has_fallback_handshakes_ = true;
+      const TimePoint now = shared_.loop.Now();
+      if (HasTicket(now)) SendDatagram(node, destination, frame, now);
+    }
+    return true;
+  }
+
+  void CancelFallbackHandshakes() {
+    has_fallback_handshakes_ = false;
+    streams_.CancelFallbackHandshakes([this](const Address& node) {
+      const bool is_needed = shared_.probe.IsUdpBlocked(node);
+      has_fallback_handshakes_ |= is_needed;
+      return is_needed;
+    });
   }
 
   bool HasTicket(TimePoint now) const {
@@ -363,9 +393,8 @@ class LinuxClientTransport final : public ClientTransport,
     const HeldFrame* query = nullptr;
     for (const HeldFrame& held : frames) {
       if (now - held.time >= kMaxHoldTime) continue;
-      if (UsesStream(held.node, held.frame, held.delivery)) {
-        streams_.SendFrame(held.node, held.destination, held.frame);
-      } else if (held.destination == kNodeService) {
+      if (TrySendOnStream(held.node, held.destination, held.frame, held.delivery)) continue;
+      if (held.destination == kNodeService) {
         query = &held;
       } else {
         SendDatagram(held.node, held.destination, held.frame, now);
@@ -392,6 +421,7 @@ class LinuxClientTransport final : public ClientTransport,
     is_ticket_untested_ = false;
     if (type != DatagramType::kTicketRejected) binding_.OnReply();
     shared_.probe.ReportReply(node, channel_.GetTicket());
+    if (has_fallback_handshakes_) CancelFallbackHandshakes();
     if (type == DatagramType::kReplyFrame) {
       OnStreamFrame(node, payload);
     } else if (type == DatagramType::kIdentityRequired) {
@@ -421,7 +451,12 @@ class LinuxClientTransport final : public ClientTransport,
     if (handler_ != nullptr) handler_->PrefetchReplyState();
   }
 
+  // A firewall may refuse datagrams. The connection shows whether such a node is down.
   void OnRefused(const Address& node) override {
+    if (!shared_.probe.IsUdpBlocked(node)) ReportUnreachable(node);
+  }
+
+  void ReportUnreachable(const Address& node) {
     if (handler_ != nullptr) handler_->OnUnreachable(node);
   }
 
@@ -433,7 +468,7 @@ class LinuxClientTransport final : public ClientTransport,
     RecordOtherCluster(node, error);
     if (error.kind == ConnectionError::Kind::kReset ||
         error.kind == ConnectionError::Kind::kOtherCluster) {
-      return OnRefused(node);
+      return ReportUnreachable(node);
     }
     if (error.kind == ConnectionError::Kind::kAuthentication) OnRejection(node, error);
   }
@@ -457,7 +492,7 @@ class LinuxClientTransport final : public ClientTransport,
       if (has_former_ticket_) ticket_expiry_ = {};
       if (!held_frames_.empty()) FetchTicket(node, shared_.loop.Now());
     }
-    if (check.replacement || check.is_node_unreachable) return OnRefused(node);
+    if (check.replacement || check.is_node_unreachable) return ReportUnreachable(node);
     if (!check.file_error.empty()) error.message += "; cannot renew them: " + check.file_error;
     if (handler_ != nullptr) {
       handler_->OnAuthenticationFailure(node, MakeAuthenticationStatus(node, error));
@@ -477,6 +512,7 @@ class LinuxClientTransport final : public ClientTransport,
   uint32_t unanswered_count_ = 0;
   bool is_ticket_untested_ = false;  // It is from the host's cache, and has had no reply.
   bool has_former_ticket_ = false;   // The ticket is from before the last renewal.
+  bool has_fallback_handshakes_ = false;
   DatagramChannel channel_;
   ClusterBinding binding_;
   ClientStreams streams_;

@@ -17,26 +17,44 @@ constexpr Duration kUnacknowledgedTimeout = 3s;
 }  // namespace
 
 TlsConnection& ClientStreams::Connect(const Address& node) {
+  Stream& stream = OpenStream(node);
+  stream.is_required = true;
+  return stream.tls;
+}
+
+ClientStreams::Stream& ClientStreams::OpenStream(const Address& node) {
   const auto is_usable = [&node](const Stream& stream) {
     return stream.node == node && !stream.HasFormerCredentials();
   };
   if (const auto stream = std::ranges::find_if(streams_, is_usable); stream != streams_.end()) {
     streams_.splice(streams_.begin(), streams_, stream);
-    return stream->tls;
+    return *stream;
   }
   if (streams_.size() == kMaxStreamCount) streams_.pop_back();
   if (!idle_timer_.IsRunning()) ScheduleIdleCheck();
-  TlsConnection& tls = streams_.emplace_front(*this, node).tls;
-  tls.Connect(node, {});
-  return tls;
+  Stream& stream = streams_.emplace_front(*this, node);
+  stream.tls.Connect(node, {});
+  return stream;
 }
 
 void ClientStreams::SendFrame(const Address& node, GroupId destination, std::string_view frame) {
-  const bool is_established = Connect(node).is_established();
-  Stream& stream = streams_.front();
-  stream.awaits_reply = true;
-  if (is_established) return stream.WriteFrame(destination, frame);
-  stream.held_frames.emplace_back(destination, frame);
+  Stream& stream = OpenStream(node);
+  stream.is_required = true;
+  stream.SendFrame(destination, frame);
+}
+
+bool ClientStreams::SendFallbackFrame(const Address& node, GroupId destination,
+                                      std::string_view frame) {
+  Stream& stream = OpenStream(node);
+  const bool is_established = stream.tls.is_established();
+  stream.SendFrame(destination, frame);
+  return is_established;
+}
+
+void ClientStreams::CancelFallbackHandshakes(absl::FunctionRef<bool(const Address&)> is_needed) {
+  streams_.remove_if([&](const Stream& stream) {
+    return !stream.is_required && !stream.tls.is_established() && !is_needed(stream.node);
+  });
 }
 
 std::vector<Address> ClientStreams::DropUnsentFrames(
@@ -66,6 +84,12 @@ ClientStreams::Stream::Stream(ClientStreams& streams, const Address& address)
 
 bool ClientStreams::Stream::HasFormerCredentials() const {
   return credential_generation != owner.context_.credential_generation();
+}
+
+void ClientStreams::Stream::SendFrame(GroupId destination, std::string_view frame) {
+  awaits_reply = true;
+  if (tls.is_established()) return WriteFrame(destination, frame);
+  held_frames.emplace_back(destination, frame);
 }
 
 void ClientStreams::Stream::WriteFrame(GroupId destination, std::string_view frame) {

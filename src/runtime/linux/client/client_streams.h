@@ -37,6 +37,14 @@ class ClientStreams {
 
   void SendFrame(const Address& node, GroupId destination, std::string_view frame);
 
+  // Like SendFrame, for a frame that a datagram could carry too. Returns false if the frame waits
+  // for a handshake.
+  bool SendFallbackFrame(const Address& node, GroupId destination, std::string_view frame);
+
+  // Abandons each handshake for which only such frames wait, unless `is_needed` for its node. The
+  // frames are lost.
+  void CancelFallbackHandshakes(absl::FunctionRef<bool(const Address&)> is_needed);
+
   void CloseConnections() { streams_.clear(); }
 
   // See ClientTransport.
@@ -46,6 +54,7 @@ class ClientStreams {
   struct Stream final : TlsConnection::Handler {
     Stream(ClientStreams& streams, const Address& address);
     bool HasFormerCredentials() const;
+    void SendFrame(GroupId destination, std::string_view frame);
     void WriteFrame(GroupId destination, std::string_view frame);
     void OnEstablished(TlsConnection& connection) override;
     void OnMessage(TlsConnection& connection, std::string_view message) override;
@@ -59,9 +68,11 @@ class ClientStreams {
     std::optional<ClusterLabel> sent_label;
     ClusterLabel node_label;  // It is the first message.
     uint32_t checked_revoked_count = 0;
+    bool is_required = false;   // Not only SendFallbackFrame has used it.
     bool awaits_reply = false;  // No frame has arrived since the last was sent.
   };
 
+  Stream& OpenStream(const Address& node);
   void ScheduleIdleCheck();
 
   LinuxEventLoop& loop_;

@@ -30,10 +30,8 @@ void ConnectivityProbe::ReportUnresponsive(const Address& node, const IssuedTick
 }
 
 bool ConnectivityProbe::CheckUdpBlocked(const Address& node) {
-  if (blocked_nodes_.empty()) return false;
-  const auto blocked = blocked_nodes_.find(node);
-  if (!all_blocked_until_ && blocked == blocked_nodes_.end()) return false;
-  const TimePoint test_at = all_blocked_until_ ? *all_blocked_until_ : blocked->second;
+  if (!IsUdpBlocked(node)) return false;
+  const TimePoint test_at = all_blocked_until_ ? *all_blocked_until_ : blocked_nodes_.at(node);
   if (step_ == Step::kIdle && resources_.loop.Now() >= std::max(test_at, next_probe_time_)) {
     StartTest(node);
     FetchTicket();
@@ -44,15 +42,22 @@ bool ConnectivityProbe::CheckUdpBlocked(const Address& node) {
   return true;
 }
 
+void ConnectivityProbe::RefuteEvidence(const Address& node, const IssuedTicket& ticket) {
+  all_blocked_until_.reset();
+  blocked_nodes_.erase(node);
+  // A reply under another key leaves open whether the tested ticket is obsolete.
+  if (step_ == Step::kIdle || ticket.ticket.key_id != old_ticket_.ticket.key_id) return;
+  if (node == node_) return Finish();
+  has_other_reply_ = true;
+}
+
 void ConnectivityProbe::StartTest(const Address& node) {
   node_ = node;
-  has_reply_ = false;
   // A repeated test of one blocked node is no evidence about the others.
   has_other_reply_ = !all_blocked_until_ && blocked_nodes_.contains(node);
 }
 
 void ConnectivityProbe::Connect() {
-  if (has_reply_) return Finish();
   dialer_.emplace(resources_.loop, node_, kDialOptions,
                   [this](Descriptor socket, const ConnectionError& /*error*/) {
                     if (!socket.IsOpen()) return Finish();
@@ -69,9 +74,7 @@ void ConnectivityProbe::StartPings(Step step, const IssuedTicket& ticket) {
 }
 
 void ConnectivityProbe::SendPing(int remaining_count) {
-  if (has_reply_) {
-    RecordResult(/*is_blocked=*/false);
-  } else if (remaining_count > 0) {
+  if (remaining_count > 0) {
     channel_->Send(node_, DatagramType::kPing, kNodeService, {});
     timer_.Start(kPingInterval, [this, remaining_count] { SendPing(remaining_count - 1); });
   } else if (step_ == Step::kPingWithOldTicket) {
@@ -89,6 +92,7 @@ void ConnectivityProbe::FetchTicket() {
   fetcher_.RequestTicket(
       node_, {}, old_ticket_.cluster, this,
       guard_.Wrap([this](const Address&, const IssuedTicket* ticket, const ConnectionError& error) {
+        if (step_ != Step::kFetch) return;  // An earlier callback of the fetch has ended the test.
         if (ticket != nullptr) return StartPings(Step::kPingWithNewTicket, *ticket);
         // Each transport then fetches for itself, and reports the rejection to its handler.
         if (error.kind == ConnectionError::Kind::kAuthentication) ++ticket_generation_;
@@ -129,7 +133,7 @@ void ConnectivityProbe::Finish() {
 }
 
 void ConnectivityProbe::StopTest() {
-  step_ = Step::kIdle;
+  if (std::exchange(step_, Step::kIdle) == Step::kFetch) fetcher_.CancelRequests(this);
   channel_.reset();
   dialer_.reset();
   timer_.Cancel();
