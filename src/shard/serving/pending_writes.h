@@ -2,14 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <boost/container/deque.hpp>
+#include <boost/dynamic_bitset.hpp>
 #include <boost/intrusive/list.hpp>
-#include <deque>
 #include <memory>
 #include <string>
 #include <tuple>
-#include <vector>
+#include <utility>
 
-#include "base/prefetch.h"
 #include "protocol/frame.h"
 #include "runtime/client_port.h"
 #include "shard/coordination/probe_results.h"
@@ -47,26 +47,24 @@ struct PendingWrite
   bool is_bulk = false;
   bool has_met_lock = false;
   bool has_tree_event = false;  // Such a write always has `encoded`.
-  bool is_in_use = false;
+  size_t record_index = 0;      // For PendingWrites.
 };
 
 // The pending writes of a leader, by their id. A record keeps its address until Remove, and is then
-// reused, so a steady load allocates nothing.
+// reused, so a steady load allocates nothing. The lowest free one is reused first: consecutive
+// writes then have adjacent records, which saves each of them two TLB misses.
 class PendingWrites {
  public:
   // Returns the record of `id`, and true if it is new. The caller fills in a new one.
   std::pair<PendingWrite&, bool> FindOrAdd(const WriteId& id) {
-    const auto [position, is_new] = index_.try_emplace(PendingWrite::GetKey(id));
-    if (is_new) {
-      if (free_records_.empty()) free_records_.push_back(&records_.emplace_back());
-      position->second = free_records_.back();
-      free_records_.pop_back();
-      if (!free_records_.empty()) PrefetchBytes(free_records_.back(), sizeof(PendingWrite));
-      position->second->key = position->first;
-      position->second->is_in_use = true;
-      timely_writes_.push_back(*position->second);
-    }
-    return {*position->second, is_new};
+    const PendingWrite::Key key = PendingWrite::GetKey(id);
+    const auto [position, is_new] = index_.try_emplace(key);
+    if (!is_new) return {*position->second, false};
+    PendingWrite& write = AcquireRecord();
+    position->second = &write;
+    write.key = key;
+    timely_writes_.push_back(write);
+    return {write, true};
   }
 
   // Returns the first added of the writes that are not overdue, or null.
@@ -80,17 +78,17 @@ class PendingWrites {
   void Remove(PendingWrite& write) {
     ShrinkIndexIfSparse();
     index_.erase(write.key);
-    write.is_in_use = false;
     write.unlink();
     if (!write.encoded.empty()) std::string().swap(write.encoded);
     write.probe_results.reset();
-    free_records_.push_back(&write);
+    is_free_.set(write.record_index);
+    first_free_index_ = std::min(first_free_index_, write.record_index);
   }
 
   // `visit` may remove its argument.
   void VisitAll(absl::FunctionRef<void(PendingWrite&)> visit) {
     for (PendingWrite& write : records_) {
-      if (write.is_in_use) visit(write);
+      if (!is_free_[write.record_index]) visit(write);
     }
   }
 
@@ -105,6 +103,19 @@ class PendingWrites {
     }
   };
 
+  using RecordBlockSize = boost::container::deque_options_t<boost::container::block_size<64>>;
+
+  PendingWrite& AcquireRecord() {
+    if (first_free_index_ == is_free_.npos) {
+      is_free_.push_back(false);
+      PendingWrite& write = records_.emplace_back();
+      write.record_index = records_.size() - 1;
+      return write;
+    }
+    is_free_.reset(first_free_index_);
+    return records_[std::exchange(first_free_index_, is_free_.find_next(first_free_index_))];
+  }
+
   // An index that a burst has enlarged would cost each later write two cache misses.
   void ShrinkIndexIfSparse() {
     peak_count_ = std::max(peak_count_, index_.size());
@@ -113,9 +124,10 @@ class PendingWrites {
     removal_count_ = peak_count_ = 0;
   }
 
-  std::deque<PendingWrite> records_;
+  boost::container::deque<PendingWrite, void, RecordBlockSize> records_;
+  boost::dynamic_bitset<> is_free_;  // For each record.
+  size_t first_free_index_ = boost::dynamic_bitset<>::npos;
   boost::intrusive::list<PendingWrite, boost::intrusive::constant_time_size<false>> timely_writes_;
-  std::vector<PendingWrite*> free_records_;
   absl::flat_hash_map<PendingWrite::Key, PendingWrite*, KeyHash> index_;
   size_t removal_count_ = 0;  // Since the index was last considered for shrinking.
   size_t peak_count_ = 0;     // Of the writes in the index, in the same period.
