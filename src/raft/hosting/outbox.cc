@@ -23,6 +23,7 @@ void Outbox::Add(NodeId peer, const Message& message) {
   // once. Its TCP connections get no acknowledgements, so they have stopped sending by then.
   if (message.type == MessageType::kPreVote)
     SendAlone({peer, PeerPriority::kDatagramOnly}, message);
+  if (message.type == MessageType::kAppend) append_bytes_ += message.payload.size();
   const size_t message_bytes = GetMaxEncodedBytes(message);
   const bool is_datagram = lossy_link_expiries_.contains(peer)
                                ? kHeaderReserveBytes + message_bytes <= kMaxSmallPacketBytes

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "raft/core/message.h"
@@ -28,6 +29,9 @@ class Outbox {
   void AddDiskVersion(NodeId peer) { GetPacket({peer, PeerPriority::kUrgent}); }
 
   void Flush();
+
+  // Returns the payload bytes of the appends since the last call.
+  size_t TakeAppendBytes() { return std::exchange(append_bytes_, 0); }
 
   // Sends `message` at once, in a packet of its own on the bulk priority.
   void SendBulk(NodeId peer, const Message& message);
@@ -65,6 +69,7 @@ class Outbox {
   absl::flat_hash_map<NodeId, Acknowledgement> acknowledgements_;
   absl::flat_hash_map<NodeId, TimePoint> lossy_link_expiries_;
   std::string header_;
+  size_t append_bytes_ = 0;
 };
 
 }  // namespace ridgeway::raft

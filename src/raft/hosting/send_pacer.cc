@@ -2,12 +2,19 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace ridgeway::raft {
 namespace {
 
 constexpr int kBatchingIntervalsPerPeriod = 4;
 constexpr Duration kMaxShortRoundTrip = 1ms;
+
+// From about 35,000 creates a second on, an append is too large to share a read round's datagram,
+// and its messages take a tenth of the loop. The longer period is still below that of the commits.
+constexpr double kHighAppendBytesPerSecond = 10e6;
+constexpr int kBatchingIntervalsPerLargeAppend = 16;
+constexpr Duration kRateWindow = 10ms;
 
 // Packets cost in proportion to 1 / period, and a request slows by period / round trip. The square
 // root minimizes the sum. It gives 1.1 ms for a round trip of 5 ms, and 2.2 ms for one of 20 ms.
@@ -53,6 +60,16 @@ void SendPacer::ScheduleSend() {
   timer_.Start(delay, [this] { job_.Wake(); });
 }
 
+Duration SendPacer::ChooseAppendPeriod(TimePoint now, Duration read_period) {
+  if (const Duration elapsed = now - rate_window_start_; elapsed >= kRateWindow) {
+    rate_window_start_ = now;
+    has_large_appends_ = static_cast<double>(std::exchange(append_bytes_, 0)) >=
+                         kHighAppendBytesPerSecond * ToSeconds(elapsed);
+  }
+  const int interval_count = has_large_appends_ ? kBatchingIntervalsPerLargeAppend : 0;
+  return std::max(2 * read_period, interval_count * loop_.GetBatchingInterval());
+}
+
 bool SendPacer::RunSlice() {
   const TimePoint now = loop_.Now();
   const Duration interval = loop_.GetBatchingInterval();
@@ -64,7 +81,7 @@ bool SendPacer::RunSlice() {
     send_reads_(read_groups_);
   }
   if (!append_groups_.empty() && now >= next_append_time_) {
-    next_append_time_ = period_end_time + period - interval / 2;
+    next_append_time_ = now + ChooseAppendPeriod(now, period) - interval;
     send_appends_(append_groups_);
   }
   ScheduleSend();
