@@ -101,6 +101,14 @@ void Consensus::HandleMessage(NodeId sender, const Message& message) {
   UpdateLeader();
 }
 
+bool Consensus::RecordPeerBoot(NodeId sender, uint64_t boot_nonce) {
+  if (!leader_ || leader_->RecordPeerBoot(sender, boot_nonce)) return false;
+  RIDGEWAY_COVER("raft.restart_ends_leadership");
+  StepDown();
+  election_.ScheduleCampaign({});
+  return true;
+}
+
 // Neither history may adopt a term of the other, so this precedes the comparison of terms.
 bool Consensus::ShowsConflict(NodeId sender, const Message& message) const {
   const auto known = state_.conflicts.find(sender);

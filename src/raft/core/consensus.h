@@ -46,6 +46,9 @@ class Consensus {
   // Ignores the types that concern the host or the snapshots.
   void HandleMessage(NodeId sender, const Message& message);
 
+  // Required before each message of `sender`. Returns true if this replica has stopped leading.
+  bool RecordPeerBoot(NodeId sender, uint64_t boot_nonce);
+
   void HandleDurable(LogSequence sequence);
   void HandlePeerDisconnected(NodeId peer);
 

@@ -8,6 +8,7 @@ namespace ridgeway::raft {
 namespace {
 
 constexpr int kMinimalQuorumTimeoutFactor = 8;
+constexpr int kOutageTimeoutFactor = 2;         // See DetectPossibleRollback.
 constexpr Duration kMaxTransferAllowance = 3s;  // A transfer holds all commands.
 
 }  // namespace
@@ -73,6 +74,16 @@ void Leader::TransferLeadership(NodeId target) {
   transfer_deadline_ = state_.environment.Now() + state_.options.election_timeout / 2 +
                        std::min(state_.GetSyncAllowance(), kMaxTransferAllowance);
   is_timeout_now_sent_ = false;
+}
+
+bool Leader::RecordPeerBoot(NodeId sender, uint64_t boot_nonce) {
+  Progress* follower = replicator_.FindFollower(sender);
+  if (follower == nullptr) return true;
+  const TimePoint now = follower->message_time = state_.environment.Now();
+  follower->is_muted = false;
+  if (std::exchange(follower->boot_nonce, boot_nonce) == boot_nonce) return true;
+  restart_expiry_ = now + 2 * kOutageTimeoutFactor * state_.options.election_timeout;
+  return !MayRestartHideTerm(now);
 }
 
 void Leader::HandleAppendReply(NodeId sender, const Message& reply) {
@@ -152,7 +163,9 @@ bool Leader::Tick() {
   }
   for (Progress& follower : replicator_.GetFollowers()) {
     follower.is_reply_needed = true;
-    if (may_suspect && follower.reply_time < unresponsive_since)
+    follower.is_muted =
+        MayRestartHideTerm(now) && follower.message_time < now - state_.options.election_timeout;
+    if (follower.is_muted || (may_suspect && follower.reply_time < unresponsive_since))
       HandlePeerDisconnected(follower.node);
   }
   // Only a follower that is ahead of this disk qualifies, so a stall of all disks moves nothing.
@@ -169,15 +182,23 @@ bool Leader::Tick() {
 // While this leader was paused or lacked a quorum, the others may have used a later term. A voter
 // that has been rolled back since could complete a quorum for this term, and no election would skip
 // the forgotten one. Of three voters, it cannot leave recovery before it has reached this leader or
-// its witness. Of more, it can.
+// its witness. Of more, it can, so the leader steps down when it sees a follower's new boot. A
+// silent follower may have restarted unseen, and appends would make it drop its term skip. So it is
+// muted. After a pause, the queued messages of a former boot would hide that silence.
 bool Leader::DetectPossibleRollback(TimePoint now) {
-  const Duration min_outage = 2 * state_.options.election_timeout;
+  const Duration min_outage = kOutageTimeoutFactor * state_.options.election_timeout;
   const bool has_recovering_voter = std::exchange(has_recovering_voter_, false);
-  if (std::min(std::exchange(last_tick_time_, now), GetQuorumTime(now)) < now - min_outage) {
+  const bool was_paused = std::exchange(last_tick_time_, now) < now - min_outage;
+  if (was_paused || GetQuorumTime(now) < now - min_outage) {
     // Replies that were queued during the outage can hide its continuation for `min_outage`.
     outage_expiry_ = now + 2 * min_outage;
   }
-  return now < outage_expiry_ && (has_recovering_voter || state_.GetVoters().size() > 3);
+  return (now < outage_expiry_ && has_recovering_voter) ||
+         (MayRestartHideTerm(now) && (was_paused || now < restart_expiry_));
+}
+
+bool Leader::MayRestartHideTerm(TimePoint now) const {
+  return now < outage_expiry_ && state_.GetVoters().size() > 3;
 }
 
 TimePoint Leader::GetContactTime(NodeId voter, TimePoint now) {

@@ -36,6 +36,9 @@ class Leader {
   void StepTowardVoters(const std::vector<NodeId>& voters, const FailureDomains& domains);
   void TransferLeadership(NodeId target);
 
+  // Precedes each message of `sender`. Returns false if this leader must step down.
+  bool RecordPeerBoot(NodeId sender, uint64_t boot_nonce);
+
   void HandleAppendReply(NodeId sender, const Message& reply);
   void HandlePeerDisconnected(NodeId peer);
   void AdvanceCommitIndex();
@@ -47,6 +50,7 @@ class Leader {
 
  private:
   bool DetectPossibleRollback(TimePoint now);
+  bool MayRestartHideTerm(TimePoint now) const;
   TimePoint GetContactTime(NodeId voter, TimePoint now);
   TimePoint GetQuorumTime(TimePoint now);
   bool HasRecentQuorum(TimePoint now);
@@ -73,7 +77,8 @@ class Leader {
   NodeId removed_member_ = kNoNode;  // Is notified once its removal has committed.
 
   TimePoint last_tick_time_ = state_.environment.Now();
-  TimePoint outage_expiry_;  // Until then, a pause or a loss of the quorum counts as recent.
+  TimePoint outage_expiry_;   // Until then, a pause or a loss of the quorum counts as recent.
+  TimePoint restart_expiry_;  // Until then, a new boot of a follower counts as recent.
   bool has_recovering_voter_ = false;  // One has replied since the last tick.
 
   TimePoint start_time_;     // No earlier than the initial Progress::quorum_time.

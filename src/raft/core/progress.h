@@ -64,6 +64,9 @@ struct Progress {
   uint16_t reply_flags = 0;
   bool is_active = false;  // Has replied within the election timeout.
   TimePoint reply_time;
+  uint64_t boot_nonce = 0;  // Of its last message of any type, which arrived at `message_time`.
+  TimePoint message_time;
+  bool is_muted = false;       // It gets no append. See Leader::DetectPossibleRollback.
   bool is_read_target = true;  // See ReadTargetSelector.
 
   bool is_loading_entries = false;

@@ -42,6 +42,7 @@ bool Replicator::ShouldSpareFullDisk(const Progress& follower) {
 }
 
 void Replicator::Replicate(Progress& follower) {
+  if (follower.is_muted) return;
   if (ShouldSpareFullDisk(follower)) {
     RIDGEWAY_COVER("raft.full_follower_spared");
     if (follower.is_reply_needed) SendAppend(follower, 0);

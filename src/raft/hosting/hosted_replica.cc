@@ -76,6 +76,10 @@ Consensus& HostedReplica::UpdateConsensus() {
   return consensus_;
 }
 
+void HostedReplica::RecordPeerBoot(NodeId sender, uint64_t boot_nonce) {
+  if (consensus_.RecordPeerBoot(sender, boot_nonce)) UpdateConsensus();
+}
+
 void HostedReplica::HandleMessage(NodeId sender, const Message& message) {
   if (AffectsOnlyReads(sender, message)) {
     consensus_.HandleMessage(sender, message);

@@ -24,6 +24,9 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   // Schedules a flush, which sees the effects of the caller's use of the result.
   Consensus& UpdateConsensus();
 
+  // Required before each message that a packet of `sender` has for this group.
+  void RecordPeerBoot(NodeId sender, uint64_t boot_nonce);
+
   void HandleMessage(NodeId sender, const Message& message);
   void Tick(bool is_pinning);
 

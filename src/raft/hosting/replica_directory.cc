@@ -107,6 +107,7 @@ void ReplicaDirectory::HandleMessage(NodeId sender, const DiskVersion& disk_vers
     replica = &CreateReplica(message.group, sender);
   }
   if (message.type == MessageType::kRemoval) return HandleRemoval(*replica, sender, message);
+  replica->RecordPeerBoot(sender, disk_version.boot_nonce);
   replica->HandleMessage(sender, message);
 }
 

@@ -30,7 +30,7 @@ class CoreGroup::Node final : public Environment {
   size_t CountGroupsLedWith(NodeId /*peer*/) const override { return 1; }
 
   void Send(NodeId peer, const Message& message) override {
-    AppendMessage(message, group_.queue_.emplace_back(Envelope{id_, peer}).bytes);
+    AppendMessage(message, group_.queue_.emplace_back(Envelope{id_, peer, boot_count}).bytes);
   }
 
   LogSequence WriteEntry(LogIndex index, const EntryView& entry) override {
@@ -62,6 +62,7 @@ class CoreGroup::Node final : public Environment {
 
   PersistentState disk;
   uint64_t disk_epoch = 0;
+  uint64_t boot_count = 1;
   LogIndex sync_request_index = 0;
   bool is_disk_stalled = false;
   bool is_apply_stalled = false;
@@ -126,6 +127,7 @@ void CoreGroup::Deliver(const Envelope& envelope) {
   const Message message = envelope.Decode();
   Consensus& receiver = GetConsensus(envelope.receiver);
   if (message.type != MessageType::kRecoveryQuery) {
+    receiver.RecordPeerBoot(envelope.sender, envelope.boot_nonce);
     return receiver.HandleMessage(envelope.sender, message);
   }
   const KnownPosition newest = receiver.GetState().GetNewestKnownPosition();
@@ -167,6 +169,7 @@ PersistentState CoreGroup::CopyDisk(NodeId node) { return nodes_.at(node - 1)->d
 void CoreGroup::Restart(NodeId node, const PersistentState& disk, bool is_copy) {
   Node& restarted_node = *nodes_.at(node - 1);
   restarted_node.disk = disk;
+  ++restarted_node.boot_count;
   if (is_copy) ++restarted_node.disk_epoch;
   restarted_node.Start();
 }

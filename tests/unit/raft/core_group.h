@@ -17,6 +17,7 @@ class CoreGroup {
   struct Envelope {
     NodeId sender = kNoNode;
     NodeId receiver = kNoNode;
+    uint64_t boot_nonce = 0;  // Of the sender.
     std::string bytes;
 
     Message Decode() const;

@@ -515,7 +515,7 @@ TEST_F(FiveVoterRollbackTest, LeaderThatBrieflyReceivesNothingSkipsTheTermOfTheW
   ExpectTermSkipAfterOneWayPartition(800ms);
 }
 
-TEST_F(FiveVoterRollbackTest, KnownIssueLeaderWithoutASpareVoterStepsDownEarly) {
+TEST_F(FiveVoterRollbackTest, LeaderWithoutASpareVoterOutlastsAPauseOfAFollower) {
   ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 2, 3, 4, 5}));
   for (const NodeId node : {4, 5}) cluster.GetMachine(node).Kill();
   RunFor(3s);
@@ -524,7 +524,7 @@ TEST_F(FiveVoterRollbackTest, KnownIssueLeaderWithoutASpareVoterStepsDownEarly) 
   RunFor(1500ms);
   cluster.GetMachine(3).Resume();
   ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.GetStatus(1, kGroup).term, term), "term");
+  EXPECT_EQ(cluster.GetStatus(1, kGroup).term, term);
 }
 
 TEST_F(FiveVoterRollbackTest, WitnessRefusesAppendsWhileTheOldDiskIsDown) {
