@@ -23,9 +23,10 @@ struct GroupStatus {
 
   // The replica is new or may have lost state, and neither votes nor confirms reads yet.
   bool is_recovering = false;
-  bool has_state = false;        // Its snapshot, if it needs one, is loaded.
-  bool is_loading = false;       // It lacks its state, and is reading that from the local disk.
-  Membership latest_membership;  // Possibly uncommitted.
+  bool has_state = false;            // Its snapshot, if it needs one, is loaded.
+  bool is_loading = false;           // It lacks its state, and is reading that from the local disk.
+  bool is_copying_snapshot = false;  // It is writing, sending or receiving one.
+  Membership latest_membership;      // Possibly uncommitted.
 
   // The size of a state that the leader keeps offering and that does not fit into memory, or 0.
   uint64_t refused_state_bytes = 0;

@@ -28,6 +28,11 @@ constexpr float kMinStarvedWriteP99Ms = 50;
 constexpr double kMinShortageUtilization = 0.1;
 constexpr double kMaxShortageCpuShare = 0.5;
 
+// A FaultScore falls to its suspect level in this time.
+constexpr Duration kSnapshotAftereffectPeriod = 4s;
+// A failing disk or link could otherwise hide behind a snapshot that it makes endless.
+constexpr Duration kMaxSnapshotFaultDuration = 2min;
+
 constexpr Duration kRecentFaultPeriod = 5s;
 constexpr Duration kProbePeriod = 1s;  // After the last suspicion.
 constexpr Duration kReplyLifetime = 2s;
@@ -153,6 +158,20 @@ FaultScore HealthMonitor::GetNetworkScore() const {
   return std::ranges::min_element(witnesses_, {}, get_level)->second.loss_score;
 }
 
+// A snapshot can fill the disk's queue or the link, and would do so on any other node.
+bool HealthMonitor::IsCausedBySnapshot(Duration level, pb::NodeFault fault) {
+  if (level < FaultScore::kSuspectLevel) unsuspected_at_ = sample_time_;
+  if (level == 0ns || fault == pb::NODE_FAULT_CPU_STARVATION ||
+      sample_time_ > unsuspected_at_ + kMaxSnapshotFaultDuration) {
+    return false;
+  }
+  if (std::ranges::any_of(dependencies_.replicas.host().GetGroupStatuses(),
+                          &raft::GroupStatus::is_copying_snapshot)) {
+    snapshot_effect_expiry_ = sample_time_ + kSnapshotAftereffectPeriod;
+  }
+  return sample_time_ < snapshot_effect_expiry_;
+}
+
 void HealthMonitor::UpdateFault() {
   // A starved loop also reads its replies late, so that cause prevails in a tie.
   const auto [level, fault] =
@@ -189,8 +208,9 @@ void HealthMonitor::UpdateFault() {
                 GetFaultName(is_local ? fault_ : pb::NODE_FAULT_NONE));
   }
   const pb::NodeRecord* record = dependencies_.map.FindNode(dependencies_.messenger.local_node());
+  // The controller counts only a named fault against the node, but it avoids any local one.
   dependencies_.load_monitor.SetFault(
-      fault_, is_local,
+      IsCausedBySnapshot(level, fault) ? pb::NODE_FAULT_NONE : fault_, is_local,
       is_local || is_isolated || (record != nullptr && IsUnhealthy(record->health())));
 }
 

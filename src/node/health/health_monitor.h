@@ -59,6 +59,7 @@ class HealthMonitor {
   void UpdateWitnesses();
   void ProbeWitnesses();
   FaultScore GetNetworkScore() const;
+  bool IsCausedBySnapshot(Duration level, pb::NodeFault fault);
   void UpdateFault();
   pb::HealthProbe CreateProbe(uint64_t sequence) const;
   void SendProbe(NodeId peer, PeerPriority priority, const pb::HealthProbe& probe);
@@ -72,6 +73,8 @@ class HealthMonitor {
   bool is_fault_local_ = false;
   TimePoint io_fault_expiry_;
   TimePoint cpu_shortage_expiry_;
+  TimePoint unsuspected_at_;
+  TimePoint snapshot_effect_expiry_;
 
   std::map<NodeId, Witness> witnesses_;  // Empty while no probes are sent.
   uint64_t sequence_ = 0;

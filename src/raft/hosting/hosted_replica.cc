@@ -44,6 +44,8 @@ GroupStatus HostedReplica::GetStatus() const {
       .is_recovering = state.is_recovering || !HasUsableState(),
       .has_state = snapshots_.HasState() || snapshots_.IsSuspended(),
       .is_loading = snapshots_.IsLoading(),
+      .is_copying_snapshot =
+          snapshots_.IsSending() || snapshots_.GetPartialBytes() > 0 || snapshots_.IsWriting(),
       .latest_membership = state.GetMembership(),
       .refused_state_bytes = snapshots_.GetRefusedStateBytes(),
       .replay_excess_bytes = snapshots_.GetReplayExcessBytes(),

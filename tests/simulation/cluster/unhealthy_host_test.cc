@@ -26,10 +26,11 @@ class UnhealthyHostTest : public ClusterFixture {
   void StartHosts(size_t rack_count = 3, uint32_t replica_count = 3) {
     StartCluster({.node_count = 2 * kNodesPerHost * rack_count,
                   .replica_count = replica_count,
-                  .configure_node = [=](size_t index, NodeOptions& options) {
+                  .configure_node = [=, this](size_t index, NodeOptions& options) {
                     const size_t host = index / kNodesPerHost;
                     options.failure_domain = fmt::format("rack-{}", host / 2);
                     options.process.set_boot_id(fmt::format("host-{}", host));
+                    if (index == 0) options.raft = first_node_options_;
                   }});
     FillAllShards("/a");
     simulator_.GetNetwork().SetFilter([this](const Message& message) {
@@ -225,6 +226,7 @@ class UnhealthyHostTest : public ClusterFixture {
 
   std::map<Address, double> loss_probabilities_;
   Duration sync_latency_ = 1s;
+  raft::Options first_node_options_;
   bool has_fault_ = true;
   int request_count_ = 0;
   Latencies lookups_;
@@ -291,6 +293,27 @@ TEST_P(UnhealthyHostTest, FaultThatEndsWithEachLeadershipMovesNoReplica) {
   }
   ASSERT_GT(handover_count, 1);
   EXPECT_EQ(ListTargetVoters(), voters);
+}
+
+// A follower writes snapshots too, and would do so on any other host.
+TEST_P(UnhealthyHostTest, SyncsThatItsOwnSnapshotsDelayMoveNoReplica) {
+  first_node_options_ = {.min_snapshot_log_bytes = 64, .snapshot_log_ratio = 0.01};
+  sync_latency_ = 2s;
+  StartHosts();
+  const std::vector<std::vector<NodeId>> voters = ListTargetVoters();
+  Duration slow_time{};
+  for (const TimePoint end = simulator_.Now() + 90s; simulator_.Now() < end;) {
+    const bool is_copying =
+        std::ranges::any_of(cluster_->FindMember(0)->replicas().host().GetGroupStatuses(),
+                            &raft::GroupStatus::is_copying_snapshot);
+    const Duration latency = is_copying ? sync_latency_ : 20ms;
+    cluster_->GetMachine(0).GetDisk().GetConditions() = {.min_latency = latency,
+                                                         .max_latency = latency};
+    simulator_.RunFor(10ms);
+    if (is_copying) slow_time += 10ms;
+  }
+  EXPECT_EQ(ListTargetVoters(), voters);
+  EXPECT_GT(slow_time / 1s, 30);
 }
 
 TEST_P(UnhealthyHostTest, OneOutageIsNoFault) {
