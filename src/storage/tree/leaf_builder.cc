@@ -100,12 +100,21 @@ void LeafBuilder::AddRecord(const RunBase& base, const EntryKey& key, const Stor
 }
 
 void LeafBuilder::AddEntries(const Leaf& leaf, size_t begin, size_t end) {
-  StoredEntry buffer;
-  leaf.VisitSlots(begin, std::min<size_t>(end, leaf.slot_count), buffer,
-                  [this](const EntryKey& key, const StoredEntry& entry) {
-                    AddEntry(key, entry);
-                    return true;
-                  });
+  StoredEntry entry;
+  NameBuffer name;
+  end = std::min<size_t>(end, leaf.slot_count);
+  for (size_t slot = begin; slot < end; ++slot) {
+    if (leaf.IsBase(slot)) continue;
+    const std::string_view record = leaf.GetSlotData(slot);
+    // After the first record of a run, the last base has its directory.
+    if (slot > begin && !leaf.IsBase(slot - 1) && IsPlainRecord(record)) {
+      FinishSlot(leaf.tags()[slot],
+                 RebaseRecord(leaf.GetBase(slot), record, GetLastBase(), GetDataEnd()));
+    } else {
+      leaf.DecodeEntry(slot, entry);
+      AddEntry(leaf.DecodeKey(slot, name), entry);
+    }
+  }
 }
 
 void LeafBuilder::WriteLeaf(Leaf& leaf) const {

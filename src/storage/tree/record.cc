@@ -154,6 +154,15 @@ uint32_t WriteLocations(const std::vector<Location>& locations, char*& output) {
   return kObjectWidth.Encode(object_bytes - 1) | kServerWidth.Encode(server_width);
 }
 
+// Writes the affix lengths of `name`, and returns its bits of the header.
+uint32_t WriteNameFields(const PackedName& name, char*& output) {
+  const bool has_affixes = name.prefix_length > 0 || name.suffix_length > 0;
+  if (has_affixes) {
+    output = StoreUnaligned(name.suffix_length, StoreUnaligned(name.prefix_length, output));
+  }
+  return kAlphabet.Encode(static_cast<uint32_t>(name.alphabet)) | kHasAffixes.Encode(has_affixes);
+}
+
 }  // namespace
 
 char* EncodeRecord(const RunBase& base, std::string_view name, const StoredEntry& entry,
@@ -179,17 +188,42 @@ char* EncodeRecord(const RunBase& base, std::string_view name, const StoredEntry
   }
   NameBuffer buffer;
   const PackedName packed = PackName(name, base.name_template, buffer);
-  header |= kAlphabet.Encode(static_cast<uint32_t>(packed.alphabet));
-  if (packed.prefix_length > 0 || packed.suffix_length > 0) {
-    header |= kHasAffixes.Encode(true);
-    output = StoreUnaligned(packed.suffix_length, StoreUnaligned(packed.prefix_length, output));
-  }
+  header |= WriteNameFields(packed, output);
   header |= WriteLocations(attributes.locations, output);
   std::memcpy(record, &header, kHeaderBytes);
   if (!attributes.attribute_block.empty()) [[unlikely]] {
     output = std::ranges::copy(attributes.attribute_block, output).out;
   }
   return std::ranges::copy(packed.infix, output).out;
+}
+
+bool IsPlainRecord(std::string_view record) {
+  const auto header = LoadUnaligned<uint32_t>(record.data());
+  return kHasExtension.Decode(header) == 0 && kIsDirectory.Decode(header) == 0;
+}
+
+char* RebaseRecord(const RunBase& old_base, std::string_view record, const RunBase& new_base,
+                   char* output) {
+  const RecordReader reader(old_base, record);
+  char* const new_record = output;
+  output += kHeaderBytes;
+  uint32_t header = kLocationBits.Encode(kLocationBits.Decode(reader.header_));
+  header |= WriteId(reader.id_, new_base.id, output);
+  header |= WriteInteger(kMtimeWidth, EncodeZigzag(reader.mtime_ns_ - new_base.mtime_ns), output);
+  header |= WriteInteger(kSizeWidth, reader.size_, output);
+  if (reader.location_count_ >= kLocationCount.GetMaxValue()) {
+    output = StoreUnaligned<uint16_t>(reader.location_count_, output);
+  }
+  NameBuffer name_buffer;
+  NameBuffer packed_buffer;
+  const PackedName name =
+      old_base.name_template == new_base.name_template
+          ? reader.name_
+          : PackName(reader.DecodeName(name_buffer), new_base.name_template, packed_buffer);
+  header |= WriteNameFields(name, output);
+  std::memcpy(new_record, &header, kHeaderBytes);
+  output = std::copy(reader.objects_, reader.name_.infix.data(), output);
+  return std::ranges::copy(name.infix, output).out;
 }
 
 size_t CountLocationBits(std::span<const Location> locations) {

@@ -50,6 +50,14 @@ struct RunBase {
 char* EncodeRecord(const RunBase& base, std::string_view name, const StoredEntry& entry,
                    char* output);
 
+// Returns true if `record` is of a file at version 1 without an attribute block.
+bool IsPlainRecord(std::string_view record);
+
+// Writes what EncodeRecord would for `new_base`, without decoding the locations of
+// `record`. Requires IsPlainRecord.
+char* RebaseRecord(const RunBase& old_base, std::string_view record, const RunBase& new_base,
+                   char* output);
+
 // The size of the objects and servers of `locations` in a record.
 size_t CountLocationBits(std::span<const Location> locations);
 
@@ -74,6 +82,9 @@ class RecordReader {
   void DecodeEntry(StoredEntry& entry) const;
 
  private:
+  friend char* RebaseRecord(const RunBase& old_base, std::string_view record,
+                            const RunBase& new_base, char* output);
+
   uint32_t header_;
   uint64_t id_;
   uint64_t mtime_ns_;
