@@ -423,7 +423,11 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
     return;
   const size_t weight = flush.request_class == RequestClass::kWrite ? kLookupsPerWrite : 1;
   const bool is_bulk_work = HasAtLeast(calls, kMinStreamCallCount / weight);
-  const bool is_sustained = is_bulk_work && flush.queue.bulk_rate.IsSustained(flush.now);
+  // A datagram would overtake the writes in the stream, and a shard stores results in their order.
+  const bool follows_writes =
+      flush.request_class == RequestClass::kWrite && flush.queue.window.IsInUse();
+  const bool is_sustained =
+      (is_bulk_work || follows_writes) && flush.queue.bulk_rate.IsSustained(flush.now);
   auto [node, probed_node] = policy_.ChooseTarget(calls.front(), is_bulk_work, flush.now);
   while (!calls.empty() && !flush.queue.window.IsFull()) {
     Call& call = calls.front();
