@@ -77,6 +77,13 @@ Partition* PartitionTable::FindByKey(const RouteKey& key) const {
   }
 }
 
+// Only the fragments of `key.directory` itself depend on `key.hash`.
+Partition* PartitionTable::FindBySibling(const RouteKey& key, Partition& sibling_owner) const {
+  const bool may_have_fragments =
+      IsTrashPath(key.directory) || filter_[GetFilterIndex(key.directory)];
+  return may_have_fragments ? FindByKey(key) : &sibling_owner;
+}
+
 Partition* PartitionTable::FindFirstFragment(std::string_view prefix) const {
   const bool may_exist =
       IsTrashPath(prefix) ? prefix != kTrashPath : filter_[GetFilterIndex(prefix)];

@@ -41,6 +41,9 @@ class PartitionTable {
   // Returns the partition with the longest prefix that serves `key`, or null.
   Partition* FindByKey(const RouteKey& key) const;
 
+  // The same, given the result `sibling_owner` for another hash of `key.directory`.
+  Partition* FindBySibling(const RouteKey& key, Partition& sibling_owner) const;
+
   // Returns the partition with exactly `prefix` that serves hash 0, or null. Visits no ancestor.
   Partition* FindFirstFragment(std::string_view prefix) const;
 

@@ -126,16 +126,6 @@ WriteOutcome DecidePreparedRename(ShardState& state, const Request& request,
   return {.result = {.entry = destination.replaced_entry}, .partition = source.parent.partition};
 }
 
-// An initializer list would zero the storage of the conflict, which takes 2% of a create.
-AppliedWrite MakeFinishedWrite(const WriteResult& result, const Partition* partition,
-                               bool committed_destination) {
-  AppliedWrite applied;
-  applied.result = result;
-  applied.partition = partition;
-  applied.committed_destination = committed_destination;
-  return applied;
-}
-
 }  // namespace
 
 AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBatchHeader& header,
@@ -179,7 +169,8 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
     conflict = CheckOutcome(state, request, outcome);
   }
   if (conflict) {
-    if (!header.refuse_on_conflict) return {.conflict = std::move(conflict)};
+    if (!header.refuse_on_conflict)
+      return {.conflict = std::make_unique<Conflict>(*std::move(conflict))};
     RIDGEWAY_COVER("shard.write_refused_after_wait");
     outcome = {.result = {Disposition::kRefused}};
   }
@@ -199,9 +190,9 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
     const FeedRecord::Participant participant{destination.shard, destination.intent_id};
     RecordWrite(state, request, origin, committed_destination ? &participant : nullptr);
   }
-  return MakeFinishedWrite(
-      state.retries.PutRecord(*client, {id.sequence, 0, outcome.result}).result, outcome.partition,
-      committed_destination);
+  return {.result = state.retries.PutRecord(*client, {id.sequence, 0, outcome.result}).result,
+          .partition = outcome.partition,
+          .committed_destination = committed_destination};
 }
 
 CommandResult ApplyPurgeTrash(ShardState& state, uint64_t number) {

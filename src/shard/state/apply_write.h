@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "shard/state/conflict.h"
@@ -19,7 +20,7 @@ struct AppliedWrite {
   uint64_t transaction = 0;
   bool began_transaction = false;
   bool committed_destination = false;
-  std::optional<Conflict> conflict;
+  std::unique_ptr<Conflict> conflict;  // Zeroing an inline one would take 2% of a create.
 };
 
 // Applies a client's write at most once. A retry gets the first attempt's result. See

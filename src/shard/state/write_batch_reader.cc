@@ -27,8 +27,11 @@ void AddSlot(const Namespace& name_space, std::string_view path, EntrySlot& slot
   slot.path = path;
   slot.parent = {};
   if (IsRootPath(path)) return;
-  slot.parent.partition =
-      name_space.partitions().FindByKey(GetEntryRouteKey(name_space.hash_seed(), path));
+  const RouteKey key = GetEntryRouteKey(name_space.hash_seed(), path);
+  const PartitionTable& partitions = name_space.partitions();
+  slot.parent.partition = !slots.empty() && GetParentPath(slots.back()->path) == key.directory
+                              ? partitions.FindBySibling(key, *slots.back()->parent.partition)
+                              : partitions.FindByKey(key);
   if (slot.parent.partition != nullptr) slots.push_back(&slot);
 }
 

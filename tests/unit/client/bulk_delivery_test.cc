@@ -13,6 +13,16 @@ class BulkDeliveryTest : public ClientFixture {
     });
     EXPECT_EQ(std::ranges::count_if(results, &Result<Entry>::ok), path_count);
   }
+
+  void CreateBatch(size_t file_count) {
+    std::vector<NewFile> files(file_count);
+    for (NewFile& file : files) file.path = fmt::format("/file-{}", created_count_++);
+    const auto results = Await<std::vector<Result<Entry>>>(
+        [&](auto done) { client_->CreateMany(std::move(files), done); });
+    EXPECT_EQ(std::ranges::count_if(results, &Result<Entry>::ok), file_count);
+  }
+
+  size_t created_count_ = 0;
 };
 
 TEST_F(BulkDeliveryTest, OccasionalBatchesOpenNoConnection) {
@@ -29,6 +39,19 @@ TEST_F(BulkDeliveryTest, SustainedBatchesUseAConnectionWhileTheyLast) {
   simulator_.RunFor(5s);
   LookUpBatch(4096);
   EXPECT_EQ(stream_frame_count_, 0);
+}
+
+TEST_F(BulkDeliveryTest, WritesUseAConnectionFromALowerRateOn) {
+  const auto create_for_five_seconds = [&](size_t files_per_batch) {
+    for (int count = 0; count < 50; ++count) {
+      CreateBatch(files_per_batch);
+      simulator_.RunFor(100ms);
+    }
+  };
+  create_for_five_seconds(50);
+  EXPECT_EQ(stream_frame_count_, 0);
+  create_for_five_seconds(200);
+  EXPECT_GT(stream_frame_count_, 0);
 }
 
 TEST_F(BulkDeliveryTest, ListingOfFragmentsOpensNoConnection) {

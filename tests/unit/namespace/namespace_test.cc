@@ -164,6 +164,27 @@ TEST_F(NamespaceTest, BoundariesFollowSplitCutJoinAndMerge) {
   ExpectWalkReturnsEachPathOnce();
 }
 
+TEST_F(NamespaceTest, OwnerOfASiblingLeadsToTheOwnerOfEachHash) {
+  for (const char* path : {"/a", "/a/b", "/c"}) Add(Operation::kMkdir, path);
+  EntrySlot slot = Find("/a");
+  constexpr NameHash kCutHash = 1U << 31;
+  CutPartition(space_, DelegateDirectory(space_, slot), kCutHash);
+  const PartitionTable& partitions = space_.partitions();
+  const auto check_siblings = [&] {
+    for (const char* directory : {"/", "/a", "/a/b", "/c"}) {
+      for (const NameHash hash : {0U, kCutHash}) {
+        Partition& sibling_owner = *partitions.FindByKey({directory, kCutHash - hash});
+        EXPECT_EQ(partitions.FindBySibling({directory, hash}, sibling_owner),
+                  partitions.FindByKey({directory, hash}))
+            << directory << ' ' << hash;
+      }
+    }
+  };
+  check_siblings();
+  space_.ExtractPartition(*partitions.FindByKey({"/a", 0}));
+  check_siblings();
+}
+
 TEST_F(NamespaceTest, CachedDirectoryDoesNotOutliveItsName) {
   Add(Operation::kMkdir, "/a");
   Add(Operation::kCreate, "/a/file");
