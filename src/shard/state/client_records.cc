@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/prefetch.h"
+
 namespace ridgeway {
 namespace {
 
@@ -18,7 +20,21 @@ void RemovePrefix(Vector& vector, size_t count) {
   }
 }
 
+// Includes the element after the last, which the next record overwrites.
+template <typename Vector>
+void PrefetchTail(const Vector& vector) {
+  constexpr size_t kMaxCount = 4 * kCacheLineBytes / sizeof(vector[0]);
+  const size_t count = std::min(vector.size(), kMaxCount);
+  PrefetchBytes(vector.data() + vector.size() - count, (count + 1) * sizeof(vector[0]));
+}
+
 }  // namespace
+
+void ClientRecords::PrefetchNewestRecords() const {
+  if (slots_.capacity() == 1) return;
+  PrefetchTail(slots_);
+  PrefetchTail(data_);
+}
 
 size_t ClientRecords::FindLowerBound(uint64_t sequence) const {
   if (slots_.empty() || slots_.back().sequence < sequence) return slots_.size();

@@ -5,7 +5,6 @@
 #include <optional>
 #include <string_view>
 
-#include "base/prefetch.h"
 #include "namespace/operations/write_executor.h"
 
 namespace ridgeway {
@@ -35,11 +34,8 @@ class ClientRecords {
 
   void EraseBelow(uint64_t sequence);
 
-  // Starts to load the newest record. A client that once had two keeps its arrays on the heap.
-  void PrefetchNewestRecord() const {
-    PrefetchLine(slots_.data() + slots_.size() - !slots_.empty());
-    PrefetchLine(data_.data() + data_.size() - !data_.empty());
-  }
+  // Starts to load the newest records. A client that once had two keeps its arrays on the heap.
+  void PrefetchNewestRecords() const;
 
  private:
   struct Slot {

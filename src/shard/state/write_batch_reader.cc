@@ -114,7 +114,7 @@ void WriteBatchReader::PrepareWrites(std::span<Write> writes, const ShardState& 
   }
   leaves_ = name_space.tree().PrefetchLeaves({lookups.data(), lookups.size()});
   leaf_count_ = lookups.size();
-  for (const RetryTable::Client* client : clients) client->records.PrefetchNewestRecord();
+  for (const RetryTable::Client* client : clients) client->records.PrefetchNewestRecords();
 }
 
 }  // namespace ridgeway
