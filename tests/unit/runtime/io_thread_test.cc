@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "protocol/frame.h"
 #include "runtime/linux/loop/slice_monitor.h"
 #include "runtime/linux/server/spsc_ring.h"
 #include "runtime/offload_policy.h"
@@ -215,6 +216,20 @@ TEST_F(IoThreadTest, IdleLoopSharesTheRepliesAndEachIsSentOnce) {
     EXPECT_EQ(std::set(client->frames.begin(), client->frames.end()).size(), client->frames.size());
     return GetStatistics().stolen_datagram_count > 500;
   }));
+}
+
+TEST_F(IoThreadTest, ThreadTakesAllRepliesToTheWritesOfACommit) {
+  constexpr size_t kReplyCount = 200;
+  StartNodeAndClient({.poll_interval = 20ms, .is_always_active = true});
+  client->frames.clear();
+  client->SendDatagram(node.address, std::string(1, static_cast<char>(Operation::kCreate)));
+  ASSERT_TRUE(WaitForFrames(1));
+  const uint64_t initial_count = GetStatistics().offloaded_datagram_count;
+  for (size_t index = 0; index < kReplyCount; ++index) {
+    node.endpoint->GetClientPort().Send(node.last_origin, "reply");
+  }
+  ASSERT_TRUE(WaitForFrames(1 + kReplyCount));
+  EXPECT_EQ(GetStatistics().offloaded_datagram_count - initial_count, kReplyCount);
 }
 
 TEST_F(IoThreadTest, WorksOnlyWhileTheNodeIsLoaded) {

@@ -16,6 +16,9 @@ constexpr size_t kSendBatchSize = 16;
 // All shards share the ring of replies, so this bounds the delay that one causes for another. The
 // loop sends the excess.
 constexpr uint64_t kMaxQueuedDatagramCount = 96;
+// One commit answers hundreds of writes, faster than the thread sends. The reply to a read does not
+// wait behind them, because it has the lower limit.
+constexpr uint64_t kMaxQueuedDatagramCountForWrites = 384;
 
 // The weight of a batch in the mean time of a send is the inverse.
 constexpr int kSendTimeSmoothing = 16;
@@ -118,7 +121,9 @@ void IoThread::PopRequestBatch() {
 
 bool IoThread::QueueReply(const ReplyEnvelope& envelope, std::string_view payload) {
   if (open_reply_batch_ == nullptr) {
-    if (!IsActive() || CountQueuedDatagrams() >= kMaxQueuedDatagramCount) return false;
+    const uint64_t max_count =
+        envelope.context.is_for_writes ? kMaxQueuedDatagramCountForWrites : kMaxQueuedDatagramCount;
+    if (!IsActive() || CountQueuedDatagrams() >= max_count) return false;
     open_reply_batch_ = replies_.FindFreeSlot();
     if (open_reply_batch_ == nullptr) return false;
     open_reply_batch_->replies.clear();

@@ -15,8 +15,9 @@ struct ReplyContext {
   SecretKey session_key{};
   AddressToken missing_token = 0;  // 0 if the request had the token of its source address.
   Address local_address;  // Where the request came to, if the socket has a wildcard address.
+  bool is_for_writes = false;
   std::array<uint8_t, sizeof(ClientOrigin::session) - sizeof(SecretKey) - sizeof(AddressToken) -
-                          sizeof(Address)>
+                          sizeof(Address) - sizeof(bool)>
       unused{};
 };
 
