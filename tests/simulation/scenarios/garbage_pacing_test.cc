@@ -38,13 +38,13 @@ class GarbagePacingTest : public GarbageScenarioTest {
     StartCall([](auto& client, const auto& done) { client.ReadGarbage(1, done); });
   }
 
-  // Runs lookups that keep each loop about half busy.
-  void OfferLookups(Duration duration) {
+  // Each lookup takes 0.5 ms of a loop.
+  void OfferLookups(Duration duration, double rate = 3000) {
     test_.simulator().GetCpuCosts() = {.client_frame = 500us};
     const auto start_lookup = [](AsyncClient& client, const OpenLoopLoad::Completion& done) {
       client.Lookup("/a/missing", {}, [done](const auto&) { done(true); });
     };
-    load_.OfferRequests(start_lookup, /*rate=*/3000, duration);
+    load_.OfferRequests(start_lookup, rate, duration);
   }
 
   // Calls `poll` twice a second.
@@ -104,6 +104,30 @@ TEST_F(GarbagePacingTest, BusyLeaderPausesItsScanUnlessACommandWaits) {
     StartRead();
   });
   EXPECT_LT(urgent_time, 1s);
+  test_.simulator().RunFor(10s);  // The reads end.
+}
+
+// With the full pauses, the verifications of 16,384 locations drain less than the writes queue.
+TEST_F(GarbagePacingTest, PausesShrinkUntilTheBacklogStopsGrowing) {
+  CreateWideFiles("/b/live", 1000, 3000);
+  for (size_t index = 0; index < test_.cluster().GetNodeCount(); ++index) {
+    for (const auto& [id, member] : test_.cluster().FindMember(index)->replicas().members()) {
+      if (member->context) member->context->max_verification_bytes = 0;
+    }
+  }
+  ReleaseWideFiles("/a/backlog", 0, 100);
+  OfferLookups(1s, /*rate=*/4500);
+  Objects objects(kFileLocationCount);
+  const auto count_unverified = [this] {
+    return GetHeader(2).next_sequence() - GetHeader(2).verified_end();
+  };
+  for (uint64_t number = 0; number < 1000 && count_unverified() > 50'000; ++number) {
+    std::iota(objects.begin(), objects.end(), (10'000 + number) * kFileLocationCount);
+    StartCreate("/a/replaced", objects, /*replace=*/true);
+    if (number % 5 == 0) StartRead();
+    OfferLookups(20ms, /*rate=*/4500);
+  }
+  EXPECT_LE(count_unverified(), 50'000);
   test_.simulator().RunFor(10s);  // The reads end.
 }
 
