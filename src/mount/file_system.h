@@ -232,6 +232,7 @@ class FileSystem {
   // open_files.cc
   HandleId AddHandle(const NodePointer& node, OpenMode mode);
   void RemoveHandle(HandleId handle_id);
+  void RecordUnreportedError(const Node& node, const Status& error);
   Async<Status> RetainObjects(const std::vector<NodePointer>& nodes);  // Requires their locks.
   Async<Status> PrepareOpen(NodePointer node, OpenMode mode, ThreadId thread);
   Async<Status> CheckWritable(NodePointer node);
@@ -264,6 +265,7 @@ class FileSystem {
   Async<Status> Publish(NodePointer node,
                         PartialAppendPolicy policy = PartialAppendPolicy::kPublish,
                         const Handle* caller = nullptr);
+  Async<Status> PublishOrDiscardOrphanedDraft(NodePointer node);
   Async<Result<Entry>> PublishDraft(NodePointer node, Publication& publication);
   Result<Draft::Committed> CommitAttempt(Publication& publication, const Entry& base) const;
   Async<Status> ContinueDraft(NodePointer node, Publication& publication);

@@ -30,12 +30,13 @@ Async<Result<NodeInfo>> FileSystem::ChangeMetadata(NodeId id, MetadataChange cha
   NodeLock lock(loop_, node);
   co_await lock;
   if (change.size) RIDGEWAY_CO_RETURN_IF_ERROR(co_await ChangeSize(node, change));
-  // The time of unpublished changes is published with them.
+  // The time of unpublished changes is published with them. Refused ones may never be.
   const bool defers_time = change.mtime_ns && node->file && node->file->is_dirty;
-  if (!change.attributes.empty() || (change.mtime_ns && !defers_time)) {
+  const bool stores_time = change.mtime_ns && (!defers_time || node->file->is_refused);
+  if (!change.attributes.empty() || stores_time) {
     const UpdateBuilder build_update = [&](const Attributes&, UpdateOptions& update) {
       update.attributes = change.attributes;
-      if (!defers_time) update.mtime_ns = change.mtime_ns;
+      if (stores_time) update.mtime_ns = change.mtime_ns;
       return Status();
     };
     RIDGEWAY_CO_RETURN_IF_ERROR(co_await UpdateMetadata(node, build_update));
@@ -63,6 +64,9 @@ Async<Status> FileSystem::ChangeSize(NodePointer node, MetadataChange& change) {
     }
   }
   if (change.handle) RIDGEWAY_CO_RETURN_IF_ERROR(handles_.at(*change.handle).error);
+  if (!change.handle || !handles_.at(*change.handle).mode.can_read) {
+    std::ignore = co_await PublishOrDiscardOrphanedDraft(node);
+  }
   if (size == static_cast<uint64_t>(Describe(*node).attributes.st_size)) {
     if (!change.mtime_ns) change.uses_current_time = true;
     change.mtime_ns = change.mtime_ns.value_or(loop_.GetWallTimeNs());

@@ -187,6 +187,7 @@ Async<Status> FileSystem::Rename(NodeId parent_id, std::string name, NodeId new_
     // The kernel has locked only the source's inode against writes.
     const Status status = co_await Publish(
         version, version == source ? PartialAppendPolicy::kPublish : PartialAppendPolicy::kKeep);
+    if (version->file->HasOrphanedDraft()) continue;  // It moves with the file.
     if (version == source) RIDGEWAY_CO_RETURN_IF_ERROR(status);
     if (!version->is_stale) RIDGEWAY_CO_RETURN_IF_ERROR(version->file->rename_error);
   }

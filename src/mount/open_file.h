@@ -82,6 +82,11 @@ struct OpenFile {
            });
   }
 
+  // True if only readers keep a refused draft. All who have changed it have got the error.
+  bool HasOrphanedDraft() const {
+    return is_refused && std::ranges::none_of(writers, &Handle::has_changes);
+  }
+
   Draft draft;  // The bytes that the kernel's size and pages stand for.
   uint32_t handle_count = 0;
   uint32_t reader_count = 0;
@@ -89,6 +94,7 @@ struct OpenFile {
 
   uint64_t published_size;  // Of the draft, without its unpublished changes.
   bool is_dirty = false;
+  bool is_refused = false;  // The unpublished changes have outlived a failed publication.
   ChangeKind change_kind = ChangeKind::kAppends;
   int64_t mtime_ns = 0;  // Of the unpublished changes.
   bool has_explicit_mtime = false;

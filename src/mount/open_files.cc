@@ -144,6 +144,8 @@ Async<Status> FileSystem::PublishAtClose(Handle& handle, ThreadId thread) {
   handle.opening_thread.reset();
   RIDGEWAY_CO_RETURN_IF_ERROR(handle.error);
   OpenFile& file = *node->file;
+  // Such a descriptor, as that of `touch`, has neither written nor read the refused bytes.
+  if (file.HasOrphanedDraft() && !handle.mode.can_read) co_return Status();
   if (file.overwrite) {
     const std::pair<pid_t, bool> caller = co_await RunOnWorker(
         [&] { return std::pair(host_.GetProcessId(thread), host_.IsKilled(thread)); });
@@ -186,10 +188,7 @@ Async<Status> FileSystem::Release(HandleId handle_id) {
     // A shared mapping can write after the last close.
     const bool is_abandoned = file.overwrite && file.overwrite->IsAbandoned();
     status = co_await Publish(node, PartialAppendPolicy::kKeep, &handle);
-    if (!status.ok() && !file.is_dirty && !is_abandoned &&
-        unreported_errors_.size() < kMaxUnreportedErrorCount) {
-      unreported_errors_[node->entry.id] = status;
-    }
+    if (!status.ok() && !file.is_dirty && !is_abandoned) RecordUnreportedError(*node, status);
   }
   // The remaining handles publish a refused draft, and get the error if it is discarded.
   if (handle.has_changes && file.is_dirty && !(status.ok() && file.close_error.ok())) {
@@ -197,6 +196,12 @@ Async<Status> FileSystem::Release(HandleId handle_id) {
   }
   RemoveHandle(handle_id);
   co_return status;
+}
+
+void FileSystem::RecordUnreportedError(const Node& node, const Status& error) {
+  if (unreported_errors_.size() < kMaxUnreportedErrorCount) {
+    unreported_errors_[node.entry.id] = error;
+  }
 }
 
 // An unmount drops the requests for Release that the kernel has queued.

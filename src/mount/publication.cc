@@ -131,6 +131,7 @@ Async<Status> FileSystem::Publish(NodePointer node, PartialAppendPolicy policy,
                              file.change_kind == ChangeKind::kOther && !file.overwrite &&
                              !file.partial_append;
     if (keeps_draft) {
+      file.is_refused = true;
       file.draft.DetachObjects();
       if (publication->uncertain_locations) {
         file.uncertain_updates.emplace_back(publication->size, *publication->uncertain_locations);
@@ -150,6 +151,17 @@ Async<Status> FileSystem::Publish(NodePointer node, PartialAppendPolicy policy,
     publication.reset();
     return true;
   });
+  co_return status;
+}
+
+// Precedes a change that cannot depend on the bytes of an orphaned draft, so that they do not make
+// its publication fail too.
+Async<Status> FileSystem::PublishOrDiscardOrphanedDraft(NodePointer node) {
+  if (!node->file || !node->file->HasOrphanedDraft()) co_return Status();
+  const bool is_reported = !node->file->close_error.ok();
+  const Status status = co_await Publish(node);
+  if (!status.ok() && node->file->is_dirty) DiscardDraft(*node, status);
+  if (!status.ok() && !is_reported) RecordUnreportedError(*node, status);
   co_return status;
 }
 
@@ -253,6 +265,7 @@ Async<Status> FileSystem::ContinueDraft(NodePointer node, Publication& publicati
   file.own_attributes.reset();
   file.uncertain_updates.clear();
   file.close_error = file.rename_error = Status();
+  file.is_refused = false;
   file.is_dirty = file.partial_append.has_value();
   if (file.partial_append) file.partial_append->follows_changes = false;
   for (Handle* const writer : file.writers) {

@@ -82,11 +82,16 @@ Async<Result<uint64_t>> FileSystem::WriteDraft(Handle& handle, const WriteReques
   NodeLock lock(loop_, node);
   co_await lock;
   OpenFile& file = *node->file;
-  const uint64_t former_size = file.draft.size();
-  const bool was_dirty = file.is_dirty;
   // An append has the kernel's size as its offset. RWF_NOAPPEND gives another, with the same flags.
   const bool is_append =
-      request.is_append && (request.offset == former_size || node->has_stale_size);
+      request.is_append && (request.offset == file.draft.size() || node->has_stale_size);
+  // After a discard, a write beyond the published size would leave a hole.
+  if (file.HasOrphanedDraft() && !handle.mode.can_read && handle.error.ok() &&
+      (is_append || request.offset <= file.published_size)) {
+    std::ignore = co_await PublishOrDiscardOrphanedDraft(node);
+  }
+  const uint64_t former_size = file.draft.size();
+  const bool was_dirty = file.is_dirty;
   const uint64_t offset = is_append ? former_size : request.offset;
   const DraftChange write = [&](Draft& draft) {
     if (file.has_diverged) RIDGEWAY_RETURN_IF_ERROR(draft.StageEmptyTail());

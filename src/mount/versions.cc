@@ -145,7 +145,7 @@ void FileSystem::DiscardDraft(Node& node, const Status& error) {
   }
   file.uncertain_updates.clear();
   file.unstored_block_indexes.clear();
-  file.is_dirty = false;
+  file.is_dirty = file.is_refused = false;
   file.close_error = Status();
   file.overwrite.reset();
   file.partial_append.reset();

@@ -92,6 +92,47 @@ def test_refused_changes_stay_until_the_last_close(mount, other_mount, client, d
     assert (mount / "file").read_bytes() == (other_mount / "file").read_bytes() == b"old"
 
 
+def write_in_place(path, data):
+    with open(os.open(path, os.O_WRONLY), "wb") as file:
+        file.write(data)
+
+
+@pytest.mark.parametrize("change, name, expected_bytes", [
+    (lambda path: os.utime(path, (1000, 1000)), "file", b"01234"),
+    (lambda path: os.truncate(path, 3), "file", b"012"),
+    (lambda path: os.rename(path, f"{path}.1"), "file.1", b"01234"),
+    (lambda path: write_in_place(path, b"P"), "file", b"P1234"),
+    (lambda path: subprocess.run(["truncate", "-s", "3", path], check=True), "file", b"012"),
+    (lambda path: subprocess.run(["touch", "-d", "@1000", path], check=True), "file", b"01234"),
+], ids=["utime", "truncate", "rename", "rewrite", "ftruncate", "touch"])
+def test_refused_changes_that_only_a_reader_keeps_stop_no_later_call(
+        mount, other_mount, client, directory, request, change, name, expected_bytes):
+    path = mount / "file"
+    path.write_bytes(b"01234")
+    client.set_quota(directory, bytes=5)
+    wait_until(lambda: client.get_quota(directory).is_exact, "the quota's usage")
+    with open(path, "rb", 0):
+        with expect_errno(errno.EDQUOT):
+            write_in_place(path, b"x" * 100)
+        change(path)
+        assert (other_mount / name).read_bytes() == expected_bytes
+    assert (mount / name).read_bytes() == expected_bytes
+    has_old_time = client.lookup(f"{directory}/{name}").mtime_ns == 1000 * 10**9
+    assert has_old_time == (request.node.callspec.id in ("utime", "touch"))
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="SQLite opens its -wal file in the same way")
+def test_refused_changes_that_only_a_reader_keeps_stop_no_updater(mount, client, directory):
+    (mount / "file").write_bytes(b"01234")
+    client.set_quota(directory, bytes=5)
+    wait_until(lambda: client.get_quota(directory).is_exact, "the quota's usage")
+    with open(mount / "file", "rb", 0):
+        with expect_errno(errno.EDQUOT):
+            write_in_place(mount / "file", b"x" * 100)
+        with open(mount / "file", "r+b") as file:
+            file.write(b"P")
+
+
 def test_refused_commit_fails_only_the_descriptors_that_wrote(mount, client, directory):
     (mount / "file").write_bytes(b"former")
     with open(mount / "file", "rb", 0) as reader, \
