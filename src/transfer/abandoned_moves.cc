@@ -32,17 +32,16 @@ bool MayHaveDroppedEntries(const GarbageReplies& starts, const GarbageReplies& q
 
 Status EraseOwnedLocations(Client& client, const ImportSource& source, const InputIndex& input,
                            LocationsByDigest& locations) {
-  const auto find_location = [&](std::span<const Location> items) -> std::optional<Location> {
-    for (const Location& item : items) {
-      if (locations.contains(ComputeLocationDigest(item))) return item;
-    }
-    return std::nullopt;
+  const auto has_location = [&](std::span<const Location> items) {
+    return std::ranges::any_of(items, [&](const Location& item) {
+      return locations.contains(ComputeLocationDigest(item));
+    });
   };
   const auto erase_locations = [&](const std::string&, const Entry& file) {
     for (const Location& item : file.locations) locations.erase(ComputeLocationDigest(item));
     return Status();
   };
-  return VisitImportedAndTemporaryFiles(client, source, input, find_location, erase_locations);
+  return VisitImportedAndTemporaryFiles(client, source, input, has_location, erase_locations);
 }
 
 // Only a file's delete queues locations.

@@ -71,7 +71,7 @@ void VerifyExistingFiles(Client& client, std::span<const EntryRecord* const> rec
     Status status = entries[index].ok() ? CheckIdentical(*records[index], *entries[index], options)
                                         : entries[index].status();
     if (status.code() == ErrorCode::kNotFound && MayHaveForgottenLocation(*records[index], options))
-      status = MakeForgottenLocationError(*records[index]);
+      status = MakeForgottenLocationError(*records[index], options);
     if (status.ok()) {
       MarkLocationsWritten(*records[index], options);
       ++tracker.existing_file_count;
@@ -205,7 +205,7 @@ Status CheckIsUpdatable(const EntryRecord& record, const Entry& entry, const Sta
     return difference;
   const std::vector<Location> added = SubtractLocations(record.locations, entry.locations);
   if (!added.empty() && MayHaveForgottenLocation(record, options))
-    return MakeForgottenLocationError(record);
+    return MakeForgottenLocationError(record, options);
   return options.locations->CheckAddedLocations(added);
 }
 

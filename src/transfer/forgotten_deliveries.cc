@@ -29,17 +29,22 @@ Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
 
 // A line with a version changes only a file that is still as the input describes it.
 bool MayHaveForgottenLocation(const EntryRecord& record, const ImportOptions& options) {
+  if (options.is_recent_input && !(options.has_export_lines && record.mtime_ns)) return false;
   return options.forgotten_release_time_ns && !record.locations.empty() && !record.if_version &&
          record.mtime_ns <= options.forgotten_release_time_ns;
 }
 
-Status MakeForgottenLocationError(const EntryRecord& record) {
+Status MakeForgottenLocationError(const EntryRecord& record, const ImportOptions& options) {
+  const std::string_view remedy =
+      options.has_export_lines
+          ? "export to a file again and import that file; if the shards forget "
+            "deliveries within seconds, stop the collectors meanwhile"
+          : "write the listing again, and import it within an hour";
   return MakeArgumentError(
       "{} would get locations that may have been freed: the shards have forgotten earlier "
       "deliveries of the garbage queue, and neither the line's mtime_ns nor the input's "
-      "modification time is later (a pipe has none); write a current input to a file and import "
-      "that, or pass --accept-freed-data",
-      QuoteText(record.path));
+      "modification time is later (a pipe has none); {}",
+      QuoteText(record.path), remedy);
 }
 
 }  // namespace ridgeway

@@ -9,7 +9,9 @@
 
 // A shard remembers only its latest deliveries, so the guard of an import cannot recognize a
 // location that was freed before them. An input or a file that was written after the release of all
-// those locations has none of them. Any other line must not give a file a location.
+// those locations has none of them. A pipe or a recent file counts as a current listing, except for
+// the lines of an export, which may be an outdated one of this cluster. Any other line must not
+// give a file a location.
 namespace ridgeway {
 
 // Returns a time of the local wall clock before which all forgotten locations were released, unless
@@ -21,6 +23,6 @@ Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
 
 bool MayHaveForgottenLocation(const EntryRecord& record, const ImportOptions& options);
 
-Status MakeForgottenLocationError(const EntryRecord& record);
+Status MakeForgottenLocationError(const EntryRecord& record, const ImportOptions& options);
 
 }  // namespace ridgeway

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <cerrno>
+#include <chrono>
 #include <mutex>
 #include <set>
 
@@ -12,9 +13,13 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
+#include "base/time.h"
 
 namespace ridgeway {
 namespace {
+
+// A busy shard forgets a delivery within seconds, so no listing could be later than that.
+constexpr Duration kMaxRecentInputAge = 1h;
 
 class WarningPrinter {
  public:
@@ -68,6 +73,7 @@ Result<std::unique_ptr<ImportSource>> ImportSource::MakeRereadable(
   RIDGEWAY_ASSIGN_OR_RETURN(result,
                             OpenFile(GetDescriptorPath(copy.get()), source->reader_.options()));
   result->mtime_ns_ = source->mtime_ns_;
+  result->is_recent_ = source->is_recent_;
   return std::move(result);
 }
 
@@ -86,8 +92,11 @@ Result<std::unique_ptr<ImportSource>> ImportSource::OpenFile(const std::string& 
   if (S_ISDIR(attributes.st_mode)) return MakeFileError("read", path, EISDIR);
   std::unique_ptr<ImportSource> source(new ImportSource(
       std::move(file), S_ISREG(attributes.st_mode) ? attributes.st_size : 0, std::move(options)));
-  if (S_ISREG(attributes.st_mode))
+  if (S_ISREG(attributes.st_mode)) {
     source->mtime_ns_ = attributes.st_mtim.tv_sec * 1'000'000'000 + attributes.st_mtim.tv_nsec;
+    const Duration now = std::chrono::system_clock::now().time_since_epoch();
+    source->is_recent_ = now - Duration(*source->mtime_ns_) < kMaxRecentInputAge;
+  }
   return source;
 }
 

@@ -38,12 +38,16 @@ class ImportSource final : public RecordSource {
   bool has_format() const { return reader_.has_format(); }
   bool IsTruncatedExport() const { return reader_.IsTruncatedExport(); }
   bool IsCompleteExport() const { return reader_.IsCompleteExport(); }
+  bool HasExportLines() const { return reader_.HasExportLines(); }
 
   // 0 unless the input is a regular file.
   uint64_t size_bytes() const override { return size_bytes_; }
 
   // When the input was last written. Absent unless the original is a regular file.
   std::optional<int64_t> mtime_ns() const { return mtime_ns_; }
+
+  // True for a pipe, and for a file that was written less than an hour before Open.
+  bool is_recent() const { return is_recent_; }
 
   // Covers each directory record, in a separate pass. Empty if the input cannot be read twice.
   DirectoryTimes ScanDirectoryTimes() const override;
@@ -59,6 +63,7 @@ class ImportSource final : public RecordSource {
   File file_;
   uint64_t size_bytes_;
   std::optional<int64_t> mtime_ns_;
+  bool is_recent_ = true;
   RecordReader reader_;
   absl::flat_hash_set<size_t> long_directory_hashes_;  // Of those that may have such a child.
 };

@@ -27,9 +27,10 @@ struct ImportOptions {
   // A directory that exists at this path keeps its own attributes, which are no difference.
   std::string destination_path;
 
-  // If it is set, a line gives a file a location only if it has a version or a later mtime_ns. See
-  // FindForgottenReleaseTimeNs.
+  // See FindForgottenReleaseTimeNs, ImportSource::is_recent and MayHaveForgottenLocation.
   std::optional<int64_t> forgotten_release_time_ns;
+  bool is_recent_input = false;
+  bool has_export_lines = false;
 
   // Returns the garbage fence for the next batch of writes, which may be empty. Its argument is
   // empty, or a fence with which writes have got version_mismatch; those are repeated if the result

@@ -30,7 +30,7 @@ Status VisitFiles(Client& client, const std::vector<std::string>& paths,
 
 }  // namespace
 
-Status VisitImportedFiles(Client& client, const ImportSource& source, LocationFinder find_location,
+Status VisitImportedFiles(Client& client, const ImportSource& source, RecordSelector select,
                           ImportedFileVisitor visit) {
   RIDGEWAY_ASSIGN_OR_RETURN(records, source.Reopen());
   std::vector<std::string> paths;
@@ -38,16 +38,16 @@ Status VisitImportedFiles(Client& client, const ImportSource& source, LocationFi
     const Result<std::optional<EntryRecord>> record = records->ReadRecord();
     if (!record.ok()) continue;  // The import has reported it.
     if (!*record) return VisitFiles(client, paths, visit);
-    if (find_location((*record)->locations)) paths.push_back((*record)->path);
+    if (select((*record)->locations)) paths.push_back((*record)->path);
     if (paths.size() < kLookupBatchSize) continue;
     RIDGEWAY_RETURN_IF_ERROR(VisitFiles(client, std::exchange(paths, {}), visit));
   }
 }
 
 Status VisitImportedAndTemporaryFiles(Client& client, const ImportSource& source,
-                                      const InputIndex& input, LocationFinder find_location,
+                                      const InputIndex& input, RecordSelector select,
                                       ImportedFileVisitor visit) {
-  RIDGEWAY_RETURN_IF_ERROR(VisitImportedFiles(client, source, find_location, visit));
+  RIDGEWAY_RETURN_IF_ERROR(VisitImportedFiles(client, source, select, visit));
   const std::string directory = GetTemporaryOwnerDirectory(input);
   if (!client.Lookup(directory).ok()) return {};
   for (const std::unique_ptr<Scan> scan = client.List(directory);;) {
@@ -67,7 +67,10 @@ Status CheckNoImportedFileHasLocation(Session& session, const ImportSource& sour
     return Status(ErrorCode::kExists, fmt::format("{} has the location {}:{}, {}", QuoteText(path),
                                                   location->server, location->object, danger));
   };
-  return VisitImportedFiles(*client, source, find_location, check_file);
+  const auto has_location = [&](std::span<const Location> locations) {
+    return find_location(locations).has_value();
+  };
+  return VisitImportedFiles(*client, source, has_location, check_file);
 }
 
 }  // namespace ridgeway

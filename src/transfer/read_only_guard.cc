@@ -59,18 +59,17 @@ class LocationSubset {
   absl::flat_hash_set<uint64_t> digests_;
 };
 
-// An earlier run of the update may have queued the locations that it has moved.
+// An earlier update may have queued the locations that it has moved. Their owner's line need not
+// have them, since this input may move them again.
 Status EraseOwnedLocations(Session& session, const ImportSource& source, const InputIndex& input,
                            LocationSubset& queued) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.OpenLongPathClient());
-  const auto find_location = [&](std::span<const Location> locations) {
-    return queued.FindLocation(locations);
-  };
   const auto erase_locations = [&](const std::string&, const Entry& file) {
     queued.EraseLocations(file.locations);
     return Status();
   };
-  return VisitImportedAndTemporaryFiles(*client, source, input, find_location, erase_locations);
+  const auto select_each_line = [](std::span<const Location>) { return true; };
+  return VisitImportedAndTemporaryFiles(*client, source, input, select_each_line, erase_locations);
 }
 
 // `shared` has the locations that shared files had before this call. No sweep frees those.
@@ -88,7 +87,7 @@ Status CheckNoLocationWasReleased(Session& session, const ImportSource& source,
   const auto add_freed = [&](uint64_t digest) { freed.AddIfInInput(digest); };
   RIDGEWAY_RETURN_IF_ERROR(
       VisitReleasedDigests(session, {}, {add_candidate, add_queued, add_freed}));
-  if (options.update && !queued.empty())
+  if (!queued.empty())
     RIDGEWAY_RETURN_IF_ERROR(EraseOwnedLocations(session, source, states.input(), queued));
   if (const auto location = queued.AddHazards(states, LocationHazard::kQueued)) {
     return MakeArgumentError(

@@ -45,6 +45,9 @@ class RecordReader {
   // After the end of the input: true if its last line is that of an export.
   bool IsCompleteExport() const { return ends_with_final_record_; }
 
+  // After the end of the input: true if an export has written some of its lines.
+  bool HasExportLines() const { return has_continued_line_ || ends_with_final_record_; }
+
   const ParseOptions& options() const { return options_; }
 
  private:

@@ -115,6 +115,8 @@ Result<ImportSummary> ImportIndexedInput(Session& session, const ClientConfig& c
       RIDGEWAY_ASSIGN_OR_RETURN(
           time_ns, FindForgottenReleaseTimeNs(session, source, guard == GuardKind::kReadOnly));
       guarded_options.forgotten_release_time_ns = time_ns;
+      guarded_options.is_recent_input = source.is_recent();
+      guarded_options.has_export_lines = first_pass->HasExportLines();
     }
     RIDGEWAY_RETURN_IF_ERROR(RenameConflictingEntries(*client, *plan));
     RIDGEWAY_ASSIGN_OR_RETURN(imported, ImportEntries(config, source, guarded_options));

@@ -37,16 +37,20 @@ def cluster(create_cluster, tmp_path):
 def test_import_refuses_a_location_that_was_delivered_long_ago(cluster, tmp_path):
     writer_config = cluster.issue_config(tmp_path, "writer", "--write", "/")
     export_path = tmp_path / "freed.jsonl"
-    undated_line = format_line("/freed/1", 1).encode()
+    listing_path, update_path = tmp_path / "listing.jsonl", tmp_path / "update.jsonl"
+    for path, file_path in [(listing_path, "/freed/1"), (update_path, "/kept/2")]:
+        path.write_text(format_line(file_path, 1))
+        os.utime(path, (time.time() - 3700,) * 2)
     for result in [
             cluster.run("import", export_path, expected_status=1),
             run_program("ridgeway", "import", export_path, "--config", writer_config,
                         expected_status=1),
             cluster.run("import", "-", stdin=export_path.read_bytes(), expected_status=1),
-            cluster.run("import", "-", stdin=undated_line, expected_status=1),
-            cluster.run("import", "-", "--mirror", "/freed", stdin=undated_line, expected_status=1),
-            cluster.run("import", "-", "--update", stdin=format_line("/kept/2", 1).encode(),
-                        expected_status=1)]:
+            cluster.run("import", "-", "--mirror", "/freed", stdin=export_path.read_bytes(),
+                        expected_status=1),
+            cluster.run("import", listing_path, expected_status=1),
+            cluster.run("import", listing_path, "--mirror", "/freed", expected_status=1),
+            cluster.run("import", update_path, "--update", expected_status=1)]:
         assert "may have been freed" in result.stderr
     assert {path: entry["locations"] for path, entry in cluster.export_entries().items()
             if entry["type"] == "file"} == {"/kept/2": [{"server": 7, "object": 2}]}
@@ -59,10 +63,28 @@ def test_import_accepts_existing_files_and_current_lines(cluster, tmp_path):
     input_path.write_text(format_line("/from-file", 3, mtime_ns=1))
     os.utime(input_path, ns=(future_ns, future_ns))
     cluster.run("import", input_path)
-    cluster.run("import", "-", stdin=format_line("/dated", 4, mtime_ns=future_ns).encode())
-    cluster.run("import", "-", "--accept-freed-data", stdin=format_line("/accepted", 5).encode())
+    input_path.write_text(format_line("/dated", 4, mtime_ns=future_ns))
+    os.utime(input_path, (1000, 1000))
+    cluster.run("import", input_path)
+    input_path.write_text(format_line("/accepted", 5))
+    os.utime(input_path, (1000, 1000))
+    cluster.run("import", input_path, "--accept-freed-data")
     cluster.run("import", "-", stdin=b'{"path": "/empty"}\n')
     assert {"/from-file", "/dated", "/accepted", "/empty"} <= cluster.export_entries().keys()
+
+
+def test_import_accepts_a_listing_from_a_pipe_or_a_recent_file(cluster, tmp_path):
+    cluster.run("import", "-", stdin=b"path,locations\n/new/csv,7:3\n")
+    cluster.run("import", "-", stdin=format_line("/new/old-time", 4, mtime_ns=1).encode())
+    cluster.run("import", "-", "--update", stdin=format_line("/kept/2", 5).encode())
+    cluster.run("import", "-", "--mirror", "/mirror", stdin=format_line("/mirror/a", 6).encode())
+    listing_path = tmp_path / "listing.jsonl"
+    listing_path.write_text(format_line("/new/listed", 7, mtime_ns=1))
+    os.utime(listing_path, (time.time() - 600,) * 2)  # Before the forgotten release.
+    cluster.run("import", listing_path)
+    assert {path: entry["locations"][0]["object"]
+            for path, entry in cluster.export_entries().items() if entry["type"] == "file"} == {
+        "/new/csv": 3, "/new/old-time": 4, "/kept/2": 5, "/mirror/a": 6, "/new/listed": 7}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy has a new mtime")
