@@ -45,7 +45,4 @@ and clients write, the cut waits until 200 such times have passed since the last
 
 Each import aborts a verification, so the next one [waits for a starved collector](../bugs/imports-starve-the-collector.md).
 
-## Not done
-
-- A scan is not paced within itself, and a verification takes at most 1M locations. `peak` with a collector, 200M entries and a cut of hundreds of shards are unmeasured.
-- An `import --update` without the admin role that is killed may [leak a moved location](../bugs/import-leaks-moved-location.md).
+The [filter and the pauses within a scan](verification-pacing.md) came later, and replaced the sorted array.
