@@ -46,4 +46,11 @@ void UseExclusiveAllocatorArena() {
   mallctl("thread.arena", nullptr, nullptr, &index, sizeof(index));
 }
 
+void RestartAllocatorThreads() {
+  if (mallctl == nullptr || !ReadSetting<bool>("background_thread")) return;
+  for (bool is_enabled : {false, true}) {
+    mallctl("background_thread", nullptr, nullptr, &is_enabled, sizeof(is_enabled));
+  }
+}
+
 }  // namespace ridgeway

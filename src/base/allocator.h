@@ -16,4 +16,8 @@ void ResetAllocatorDecayTime();
 // does not wait for the locks of a preempted thread. Does nothing in a program without jemalloc.
 void UseExclusiveAllocatorArena();
 
+// Restarts jemalloc's background threads, which then have the scheduling policy of the caller. Does
+// nothing in a program without them.
+void RestartAllocatorThreads();
+
 }  // namespace ridgeway

@@ -3,6 +3,7 @@
 import os
 import re
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -65,6 +66,30 @@ def test_pinned_threads_share_no_core(create_cluster):
         thread_ids = cluster.get_node_pid(number), int(find_io_thread(cluster, number).name)
         assert [os.sched_getaffinity(thread_id) for thread_id in thread_ids] == [
             {cores[(core_index + offset) % len(cores)]} for offset in (0, 1)]
+
+
+def test_allocator_threads_of_a_real_time_node_leave_its_policy(create_cluster):
+    cluster = create_cluster(node_count=1, start=False)
+    try:
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    except PermissionError:
+        pytest.skip("SCHED_FIFO is not permitted")
+    try:
+        cluster.start()
+    finally:
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+    pid = cluster.get_node_pid(1)
+    assert os.sched_getscheduler(pid) == os.SCHED_FIFO
+    if "libjemalloc" not in Path(f"/proc/{pid}/maps").read_text():
+        pytest.skip("a sanitizer replaces jemalloc")
+
+    def list_policies():
+        with suppress(FileNotFoundError, ProcessLookupError):  # A thread has exited.
+            return {os.sched_getscheduler(int(task.name))
+                    for task in Path(f"/proc/{pid}/task").iterdir()
+                    if (task / "comm").read_text() == "jemalloc_bg_thd\n"}
+
+    wait_until(lambda: list_policies() == {os.SCHED_BATCH}, "jemalloc's threads are not real-time")
 
 
 def test_node_with_one_thread_has_no_io_thread(create_cluster):
