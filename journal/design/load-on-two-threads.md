@@ -34,7 +34,7 @@ All figures are from four cores that compilers shared, where CPU times vary by 1
 | A split copies the locations of a record, and its name if the template stays | 3.5% of apply's samples |
 | Siblings share the search for their partition, and a result has no inline conflict for GCC to zero | Those had 7% and 2% of apply's samples. The pairs were too noisy: 1 to 13% less in three, 25% more in one |
 | The leader's pending writes of one batch have adjacent slots | 196 ns instead of 270 for adding and removing one; one run each |
-| A state's log may reach 128 MiB during a load, if the disk has the space | 8M entries wrote 1.3 GB of snapshots for states of 1.25 GB. The large load had written each state of that size about 3.5 times |
+| A state's log may reach 128 MiB during a load, if the disk has the space | 8M entries wrote 1.3 GB of snapshots for states of 1.25 GB. By that size, two replicas of the large load had written 1.5 and 1.8 times their states |
 | The loader has 2,048 directories pending instead of 512 | Not measured |
 
 The stored bytes are unchanged: the same 650,000 random operations gave the same serialized leaves with this tree and with that of 0.3.0.
