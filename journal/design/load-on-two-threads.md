@@ -47,6 +47,7 @@ A client that writes over 830 files a second to a shard in batches now holds a c
 | Idea | Result |
 | --- | --- |
 | 2 or 3 MiB of bulk writes in a shard's log instead of 1 | One shard with 30 clients refused 1% of the writes instead of 2 to 6%, at the same rate: 264,000, 241,000 and 239,000/s against 231,000 and 265,000. A slow shard would hold writes until they are overdue, so the bound stays |
+| A split into up to 8 pieces if a partition would grow that much within a second | With the patched build below, the first three seconds loaded 288,000, 80,000, 157,000 and 198,000 entries, against 137,000, 118,000 and 169,000. About 10% fewer entries migrated. That is within the noise, so it was not kept |
 | A named result in place of an initializer list, to avoid the zeroing | GCC zeroes a default `std::optional` too |
 | Slower growth of the batch windows | No effect; see [the real cause](../bugs/concurrent-batches-exceed-their-window.md) |
 
