@@ -37,6 +37,9 @@ All figures are from four cores that compilers shared, where CPU times vary by 1
 | A state's log may reach 128 MiB during a load, if the disk has the space | 8M entries wrote 1.3 GB of snapshots for states of 1.25 GB. By that size, two replicas of the large load had written 1.5 and 1.8 times their states |
 | The loader has 2,048 directories pending instead of 512 | Not measured |
 
+**Together,** and with the same day's cuts for single writes: one pinned real-time node of two threads loaded 3M entries from 4 clients in 6.0, 5.9 and 6.3 s, alternating with 13.2, 11.1 and 10.3 s before. Its loop took 1.9 µs an entry instead of 3.0 to 3.8.
+That node replicates and migrates nothing. On eight nodes, a build with only the first, second and fifth rows loaded 20M entries in 34, 34 and 35 s, against 38, 38 and 34 s for 0.3.0.
+
 The stored bytes are unchanged: the same 650,000 random operations gave the same serialized leaves with this tree and with that of 0.3.0.
 
 **Costs.** A node that crashes during a load replays up to 384 MiB of log, for some seconds, even if its states are small. The first lookup on a node that serves only a load may wait for slices of 400 µs.
