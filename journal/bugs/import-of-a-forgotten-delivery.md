@@ -15,7 +15,7 @@ opens the file, so the collector's progress during a long first pass changes not
 
 **Not chosen.** An export could name its cluster and its time, which would let `export | import` into another cluster pass. But exports of equal trees would then differ, and programs compare them.
 
-**Recipes,** at a delay of 0 beside a collector that freed about 15,000 locations a second:
+**Recipes,** at a delay of 0 beside a collector that freed 10,000 to 20,000 locations a second:
 
 | Input | Result |
 | --- | --- |

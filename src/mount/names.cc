@@ -42,6 +42,7 @@ std::pair<NodeInfo, HandleId> FileSystem::OpenProvisional(NodeId parent_id, std:
   const NodePointer node = nodes_.Register(parent, name, {.id = ~nodes_.sequence()});
   node->is_provisional = true;
   const HandleId handle_id = AddHandle(node, mode);
+  node->file->is_created = true;
   return {{.id = node->id, .attributes = Describe(*node).attributes}, handle_id};
 }
 

@@ -87,7 +87,8 @@ struct OpenFile {
     return is_refused && std::ranges::none_of(writers, &Handle::has_changes);
   }
 
-  Draft draft;  // The bytes that the kernel's size and pages stand for.
+  Draft draft;              // The bytes that the kernel's size and pages stand for.
+  bool is_created = false;  // By its first `open`.
   uint32_t handle_count = 0;
   uint32_t reader_count = 0;
   std::vector<Handle*> writers;

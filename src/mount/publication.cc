@@ -35,7 +35,9 @@ UpdateOptions BuildUpdate(const OpenFile& file, const Entry& base, uint64_t size
   UpdateOptions update{
       .size = size, .locations = locations, .mtime_ns = mtime_ns, .if_version = base.version};
   if (locations.size() > 1) update.attributes.layout = {LayoutKind::kConcatenation};
-  if (file.change_kind != ChangeKind::kAppends && base.size > 0) {
+  // An incremental backup may know the file, even an empty one, and skip it because of a set time.
+  if ((file.change_kind != ChangeKind::kAppends && base.size > 0) ||
+      (file.has_explicit_mtime && !file.is_created)) {
     update.attributes.user_attributes = AdvanceGeneration(
         base.GetAttributes(), base.version, file.has_explicit_mtime ? now_ns : mtime_ns);
   }

@@ -311,6 +311,28 @@ def test_replacement_by_an_old_file_advances_the_change_time(mount, other_mount,
         assert not os.listxattr(host / "model")
 
 
+def test_old_copy_stores_a_change_time_only_in_an_existing_file(mount, other_mount):
+    (mount / "model").touch()
+    (mount / "candidate").write_bytes(b"new")
+    os.utime(mount / "candidate", (1000, 1000))
+    backup_time_ns = time.time_ns()
+    for name in ("model", "copy"):
+        subprocess.run(["cp", "-p", "candidate", name], cwd=mount, check=True, timeout=120)
+    assert os.stat(other_mount / "model").st_ctime_ns > backup_time_ns
+    assert os.stat(other_mount / "copy").st_ctime == 1000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these store no change time")
+@pytest.mark.parametrize("command", ["echo new >> model && touch -d @1000 model",
+                                     "mv -T link model"])
+def test_backdated_append_or_link_advances_the_change_time(mount, other_mount, command):
+    (mount / "model").write_bytes(b"old")
+    (mount / "link").symlink_to("target")
+    backup_time_ns = time.time_ns()
+    subprocess.run(command, shell=True, cwd=mount, check=True, timeout=120)
+    assert os.lstat(other_mount / "model").st_ctime_ns > backup_time_ns
+
+
 @pytest.mark.xfail(strict=True, reason="only a replacement stores a change time")
 def test_rename_advances_the_change_time(mount, other_mount):
     (mount / "candidate").touch()
