@@ -57,14 +57,16 @@ class Job {
   const WorkClass work_class_;
   const GroupId group_;
   bool is_ready_ = false;
-  Duration virtual_time_{};  // The job's CPU time, times the cost factor of its class.
+  uint64_t preceded_send_number_ = 0;  // See JobScheduler::FindJobBeforeSend.
+  Duration virtual_time_{};            // The job's CPU time, times the cost factor of its class.
   SliceCallback run_slice_;
 };
 
 // Shares the CPU time of an event loop among its jobs, by start-time fair queueing: the ready job
 // with the least virtual time runs next. A job that was idle has no credit, but goes before the
 // jobs that are busy. So an overloaded shard delays another shard's request by one slice at each
-// step.
+// step. The job of WorkClass::kEvent starts the rounds that confirm reads, so it follows one slice
+// of each job that receives reads and is within its share.
 class JobScheduler {
  public:
   // Completes the slice of a job with that class and group, and returns its CPU time.
@@ -88,9 +90,12 @@ class JobScheduler {
  private:
   friend class Job;
 
+  std::vector<Job*>::iterator FindJobBeforeSend();
+
   Task on_ready_;
   std::vector<Job*> ready_jobs_;  // In the order in which they became ready.
   Job* running_job_ = nullptr;
+  uint64_t next_send_number_ = 1;  // Counts the slices of WorkClass::kEvent.
   Duration round_trip_{};
   Duration virtual_time_{};      // At the start of the last slice.
   Duration max_virtual_time_{};  // Of any job.

@@ -67,6 +67,33 @@ TEST_F(JobSchedulerTest, ReceivingGetsALargerShareUnlessItsOwnReadsWait) {
   EXPECT_NEAR(ToSeconds(cpu_times_[2]) / ToSeconds(cpu_times_[1]), 1 + 1.0 / 8, 0.01);
 }
 
+TEST_F(JobSchedulerTest, SendFollowsOneSliceOfEachReceiveJob) {
+  slice_lengths_.insert({{3, 10us}, {4, 10us}});
+  Job send_job(scheduler_, WorkClass::kEvent, 3, ReportNoWork);
+  Job drained_job(scheduler_, WorkClass::kReceive, 2, ReportNoWork);
+  Job backlogged_job(scheduler_, WorkClass::kReceive, 4, ReportMoreWork);
+  for (int round = 0; round < 3; ++round) {
+    send_job.Wake();
+    drained_job.Wake();
+    backlogged_job.Wake();
+    EXPECT_THAT((std::array{RunSlice(), RunSlice()}), testing::UnorderedElementsAre(2, 4));
+    EXPECT_EQ(RunSlice(), 3U);
+  }
+}
+
+TEST_F(JobSchedulerTest, FrequentSendsDoNotRaiseTheShareOfReceiving) {
+  slice_lengths_ = {{1, 10us}, {2, 50us}, {3, 1us}};
+  Job send_job(scheduler_, WorkClass::kEvent, 3, ReportNoWork);
+  Job receive_job(scheduler_, WorkClass::kReceive, 2, ReportNoWork);
+  busy_job_.Wake();
+  for (int round = 0; round < 10'000; ++round) {
+    send_job.Wake();
+    receive_job.Wake();
+    RunSlices(3);
+  }
+  EXPECT_NEAR(ToSeconds(cpu_times_[1]) / ToSeconds(cpu_times_[2]), 2, 0.1);
+}
+
 TEST_F(JobSchedulerTest, LightJobWaitsForAtMostOneSliceOfABusyOne) {
   Job light_job(scheduler_, WorkClass::kReceive, 2, ReportNoWork);
   busy_job_.Wake();
