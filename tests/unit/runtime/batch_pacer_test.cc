@@ -41,6 +41,18 @@ TEST_F(BatchPacerTest, HighRateIsBatchedUntilItEnds) {
   EXPECT_EQ(pacer_.GetActiveInterval(), 0ns);
 }
 
+TEST_F(BatchPacerTest, PollsAreShorterOnlyWhileFreeIdleTimeIsPlentiful) {
+  for (const auto& [idle_time, expected_interval] :
+       {std::pair{50us, 120us}, {10us, 200us}, {30us, 120us}, {0us, 200us}}) {
+    for (int count = 0; count < 500; ++count) {
+      pacer_.RecordFreeIdleTime(idle_time);
+      RunArrivals(100us, 20us);
+    }
+    EXPECT_EQ(pacer_.GetActiveInterval(), kInterval);
+    EXPECT_EQ(pacer_.GetNextPollTime(), now_ + expected_interval);
+  }
+}
+
 TEST_F(BatchPacerTest, FewSynchronousClientsAreNeverBatched) {
   EXPECT_EQ(RunArrivals(1s, 5us, /*sender_count=*/32), 0ns);
 }

@@ -61,9 +61,12 @@ class LinuxEventLoop : public EventLoop {
   // `sender` is any number that differs between most senders.
   virtual void CountArrival(uint64_t sender) = 0;
 
-  // Keeps the core from halting while the loop batches. The calling thread must be pinned to a core
-  // of its own, and must be the one that runs the loop.
+  // Keeps the core from halting while the loop batches, and lets it poll more often. The
+  // calling thread must be pinned to a core of its own, and must be the one that runs the loop.
   virtual void InhibitHalts() = 0;
+
+  // The time between two polls while the loop batches at `batching_interval`.
+  virtual Duration GetPollInterval(Duration batching_interval) const = 0;
 
   // Tells the loop that a watcher left input unread, so the next poll does not wait for a batch.
   virtual void ReportBacklog() = 0;

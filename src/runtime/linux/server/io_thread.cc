@@ -95,7 +95,7 @@ void IoThread::SetWorkerInputs(std::vector<Input*> inputs) {
 // timer is due just before that poll.
 void IoThread::PollRings() {
   if (IsActive() || pending_update_count_ > 0) {
-    poll_timer_.Start(poll_interval_ * 3 / 4, [this] { PollRings(); });
+    poll_timer_.Start(loop_.GetPollInterval(poll_interval_) * 3 / 4, [this] { PollRings(); });
   }
   for (const auto& [descriptor, input] : inputs_) {
     if (input->ring.FindOldestSlot() != nullptr) input->client.watcher->OnReady(EPOLLIN);
