@@ -24,3 +24,5 @@ A node of two threads, two followers and one generator, on four cores beside com
 So the node gains 0.3 to 0.5 µs, and the generator loses 0.1 to 0.2. At saturation, the I/O threads took 0.83 cores at 80,100 lookups/s, against 0.92 at 82,000.
 
 **No gain.** Without a second thread that shares the table of descriptors, the kernel counts no references. The 0.39 µs of `__fget_files` then moved to `fdget`: it is a cache miss, and not the atomic operation.
+
+**On 32 cores,** at 700,000/s with much steal time, one run switched it off and on: the nodes took 11.88 and 11.53 cores, or 0.5 µs an operation less, and the generators 11.62 and 11.66. The lookup p50 was 1.00 and 0.97 ms.
