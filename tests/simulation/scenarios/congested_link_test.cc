@@ -76,7 +76,7 @@ class CongestedLinkTest : public testing::Test {
 };
 
 TEST_F(CongestedLinkTest, BurstIntoLongQueuesDeposesNoLeader) {
-  EXPECT_EQ(ExpectRecoveryFromBurst(kNodeCount, {kLinkBytesPerSecond, 500ms}, kRate), 0U);
+  EXPECT_EQ(ExpectRecoveryFromBurst(kNodeCount, {kLinkBytesPerSecond, 500ms}, 17'000), 0U);
 }
 
 TEST_F(CongestedLinkTest, BurstIntoMediumQueuesDeposesNoLeader) {
