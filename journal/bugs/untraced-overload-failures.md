@@ -31,4 +31,24 @@ four nodes. A refusal costs as much as an answer in this scenario. The overdue w
 Failed writes fell from 3,595 to 904, or to 1,811 if that started after 7 s. In a general overload of four nodes they fell from 379 to 65. But the backlog then competes with new writes:
 2 s after an overload of 5 s, their p99 was 6.2 s, where `NewWritesDoNotWaitForTheBacklogOfAnOverload` requires 100 ms. That breaks F3, so it was not kept. Not tried: only one such attempt for each write.
 
+**Overdue writes share the frames of new ones.** A count of the frames showed why the oldest writes failed. The new writes' frames alone filled the node, and overdue writes were the only calls that could not share them, so nearly all of their 1,000 frames a second
+were dropped. While a shard states a send interval, a backlog of under 16 now fills a new write's frame up to eight calls, which adds no frame. That is kept.
+
+| Variant | Failed writes of 45,000, by seed | Failed lookups of `KnownIssueOldestCallsTimeOut` |
+| --- | --- | --- |
+| Before | 3,391 | 536 |
+| **Sharing, for a short backlog** | 104 to 162 | Not affected |
+| Sharing for any backlog | 95 to 207 | 536 |
+| That, and a retry that follows a hint obeys the interval too | 42 to 102 | 426, without the sharing |
+| Sharing for any backlog, and intervals of up to 1 s | 0 to 9 | 148 |
+| The same with 1.5 s | 17 to 29 | 88 |
+| No sharing, but the normal priority after half of the timeout, for a backlog of up to eight | 724; 743 | 517; 798 |
+| No sharing, but one frame of retries in each interval without tokens | 3,286 | 472 |
+
+- Without the bound on the backlog, real nodes failed 591,000 writes in place of 863,000 at over twice their capacity, but new writes then stayed slow for about 4 s longer. One run each.
+- The interval of 1 s only moves the limit from 1,000 clients to 1,300, which happens to suffice for this test. With 1.5 s, `NewWritesDoNotWaitForTheBacklogOfAnOverload` fails, so F3 leaves no room.
+- Ending the exemption of hints raised the delay that P4 limits from 1,191 to 1,419 ms, so it stays.
+
+Real nodes, four on one core with 3,000 clients, six times 10,000 creates/s for 10 s, both versions at the same time: 13,741 and 0 writes failed before, and 0 and 17 after. The speed of the cores varied by a third, so that only shows no harm. At ten times 12,000/s both failed about 300,000.
+
 **Not reproduced.** The 60 s without a split, and the shard that did not recover. They have no test. Batches in an overload were not run again.

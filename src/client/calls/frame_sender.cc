@@ -447,11 +447,15 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
 }
 
 // A write costs its shard much more than its share of a frame, so it needs a send interval as its
-// limit.
+// limit. A frame of overdue ones would wait for spare capacity, which an overloaded shard lacks. So
+// they share the frame too, unless they are so many that they would prolong the overload.
 bool FrameSender::Flush::IsFreeRetry(const Call& call) const {
   const bool is_lookup = request_class == RequestClass::kLookup;
-  if (queue.IsOverloaded(now))
-    return call_count < kMaxSmallFrameCallCount && (is_lookup || !call.is_deferred);
+  if (queue.IsOverloaded(now)) {
+    return call_count < kMaxSmallFrameCallCount &&
+           (is_lookup || !call.is_deferred ||
+            !HasAtLeast(queue.overdue_calls, 2 * kMaxSmallFrameCallCount));
+  }
   const bool was_refused = call.binding.attempt_count > 0 && call.binding.timeout_count == 0;
   return is_lookup && !was_refused &&
          (queue.is_backlog_held ? call_count <= kBacklogCallsPerFrame

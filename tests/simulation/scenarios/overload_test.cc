@@ -91,6 +91,8 @@ TEST(OverloadScenarioTest, KnownIssueSuddenOverloadFailsWritesUntilTheBalancerAc
   load.OfferRequests(create_file, kWritesPerSecond, 13s);
   const size_t failed_count = load.Summarize({}).failed_count;
   test.simulator().GetCpuCosts() = {};
+  // Over 2,000 fail if overdue writes cannot share the frames of new ones.
+  EXPECT_LT(failed_count, 1000);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0), "failed_count");
 }
 
