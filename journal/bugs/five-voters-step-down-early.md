@@ -17,6 +17,6 @@ The second attempt's own test healed the partition after 800 ms, before the lead
 **Fix.** After 480 ms without a quorum, such a leader *mutes* each follower from which it has had no message for 240 ms. To a voter that has restarted unseen, that is the same as if the leader had stepped down, so it keeps its skip. Any message ends the muting,
 unless it names a new boot: then the leader steps down before it handles that message. It also steps down if it has seen a new boot shortly before, or if it was paused itself. No message has changed, so followers of 0.3.0 behave alike.
 
-**Tests.** `LeaderWithoutASpareVoterOutlastsAPauseOfAFollower`, and the other cases of `FiveVoterRollbackTest`.
+**Tests.** `LeaderWithoutASpareVoterOutlastsAPauseOfAFollower`. Without the muting, both `LeaderThat*ReceivesNothing*` fail, and without the check of boots, `RestartedVotersThatReachOnlyTheLeader*`.
 
 **Remaining.** A pause of the leader itself for 480 ms still costs an election. By reasoning, a message of a voter's former boot that the network delays for over 480 ms, while it drops all of the new boot, would end the muting for 240 ms.

@@ -506,6 +506,18 @@ TEST_F(FiveVoterRollbackTest, PartitionedLeaderSkipsTheTermOfTheWitness) {
   ExpectTermSkip();
 }
 
+// Neither learns of the other's term skip, so only their new boots tell the leader to step down.
+TEST_F(FiveVoterRollbackTest, RestartedVotersThatReachOnlyTheLeaderSkipTheTermOfTheWitness) {
+  ASSERT_NO_FATAL_FAILURE(RollBackDuringPartitionOfLeader());
+  RunFor(170ms);
+  cluster.GetNetwork().Heal();
+  cluster.GetNetwork().BlockOneWay(cluster.GetAddress(2), cluster.GetAddress(4));
+  cluster.GetNetwork().BlockOneWay(cluster.GetAddress(4), cluster.GetAddress(2));
+  RunFor(1500ms);
+  cluster.GetNetwork().Heal();
+  ExpectTermSkip();
+}
+
 // Node 2 would drop its own term skip if the leader went on leading.
 TEST_F(FiveVoterRollbackTest, LeaderThatReceivesNothingSkipsTheTermOfTheWitness) {
   ExpectTermSkipAfterOneWayPartition(2500ms);
