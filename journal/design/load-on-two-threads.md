@@ -38,7 +38,7 @@ All figures are from four cores that compilers shared, where CPU times vary by 1
 | The loader has 2,048 directories pending instead of 512 | Not measured |
 
 **Together,** and with the same day's cuts for single writes: one pinned real-time node of two threads loaded 3M entries from 4 clients in 6.0, 5.9 and 6.3 s, alternating with 13.2, 11.1 and 10.3 s before. Its loop took 1.9 µs an entry instead of 3.0 to 3.8.
-That node replicates and migrates nothing. On eight nodes, a build with only the first, second and fifth rows loaded 20M entries in 34, 34 and 35 s, against 38, 38 and 34 s for 0.3.0.
+That node replicates and migrates nothing. On eight nodes, a build with only the first, second, fifth and last rows loaded 20M entries in 34, 34 and 35 s, against 38, 38 and 34 s for 0.3.0.
 
 The stored bytes are unchanged: the same 650,000 random operations gave the same serialized leaves with this tree and with that of 0.3.0.
 
