@@ -66,7 +66,15 @@ TEST_F(ConcurrentBatchesTest, NoItemExpiresWhileTheShardServesTheOtherBatches) {
 TEST_F(ConcurrentBatchesTest, BatchesThatStartTogetherShareTheFirstWindow) {
   test_.ReplaceClient(1500ms);
   test_.simulator().GetCpuCosts().byte = 500ns;
-  RunBatches("/a", 100, 700);
+  std::vector<Future> batches(100);
+  for (Future& batch : batches) batch = StartUpdates("/a", 700);
+  test_.simulator().RunFor(1ms);
+  // The first groups have 5,000 requests. The second ones would add almost 4,000.
+  test_.Wait(test_.StartOnLoop([](AsyncClient& client, const auto& done) {
+    EXPECT_LT(client.GetStatistics().request_count, 6000);
+    done(ErrorCode::kOk);
+  }));
+  for (const Future& batch : batches) test_.Wait(batch);
   EXPECT_EQ(failed_count_, 0);
 }
 
