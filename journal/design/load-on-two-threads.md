@@ -40,6 +40,12 @@ All figures are from four cores that compilers shared, where CPU times vary by 1
 **Together,** and with the same day's cuts for single writes: one pinned real-time node of two threads loaded 3M entries from 4 clients in 6.0, 5.9 and 6.3 s, alternating with 13.2, 11.1 and 10.3 s before. Its loop took 1.9 µs an entry instead of 3.0 to 3.8.
 That node replicates and migrates nothing. On eight nodes, a build with only the first, second, fifth and last rows loaded 20M entries in 34, 34 and 35 s, against 38, 38 and 34 s for 0.3.0.
 
+On a slower host of 32 cores, that build took 46.4, 40.0 and 42.8 s, alternating with 32.2, 32.5 and 29.0 s for e54b25f6, with 27 to 31 snapshots instead of about 160. The two ratios together give about two thirds of the time of 0.3.0,
+as 0.2.0 had. That is an inference: 0.2.0 ran on neither host.
+
+**What stands in the way of twice that speed.** In those runs the loops were 80% busy, at 10 µs an entry. The first 4 s loaded only 0.4M to 0.9M entries, which costs about 3 s. Each node committed about 750 times a second, and wake-ups took 5% of the loops;
+a least interval between large commits was not tried. The rest is the flat profile of apply on one thread.
+
 The stored bytes are unchanged: the same 650,000 random operations gave the same serialized leaves with this tree and with that of 0.3.0.
 
 **Costs.** A node that crashes during a load replays up to 384 MiB of log, for some seconds, even if its states are small. The first lookup on a node that serves only a load may wait for slices of 400 µs.
