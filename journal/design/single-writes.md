@@ -50,7 +50,7 @@ The first of the later runs had a median latency of 194 ms instead of 3. The gen
 | No LZ4 for single writes, which takes 0.75 µs | It turns 193 bytes into 123, and the bytes cost about as much in TLS, copies and disk writes. Not built |
 | LZ4's acceleration of 4 | 275 ns instead of 330, for 136 bytes |
 | The retry table's prefetches one write ahead too | 2 to 5% slower. Probably a prefetch that misses the TLB overlaps only with its neighbours |
-| Non-temporal prefetches of leaves; no prefetch of a leaf's index or of the third level; the walk's prefetches during its parsing | Within 2% |
+| Non-temporal prefetches of leaves; no prefetch of a leaf's index or of the third level; the walk's prefetches during its parsing; those of its secondary buckets in a tight loop | Within 4% |
 | Prefetching one way of a directory's bucket | 5% slower |
 | Huge pages for all of the heap | 5% of an apply, for 15 to 30 MB a node. Not kept |
 | All appends on TLS, or all as datagrams | 19.0 and 19.2 µs, against 19.1 |
