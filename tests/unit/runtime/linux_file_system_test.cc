@@ -1,5 +1,6 @@
 #include "runtime/linux/files/linux_file_system.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -60,6 +61,30 @@ TEST_F(LinuxFileSystemTest, IdentityOfAMarkedFileChangesWhenACopyOverwritesIt) {
                              std::filesystem::copy_options::overwrite_existing);
   std::filesystem::last_write_time(path, std::filesystem::last_write_time(path) - 1h);
   EXPECT_NE(*file->GetIdentity(), identity);
+}
+
+// Unreadable memory cuts the write short. After that on a full disk, ext4 would truncate a file
+// that is shorter than the write, and so remove its mark.
+TEST_F(LinuxFileSystemTest, SegmentOnExt4IsExtendedBeforeAWriteThatFails) {
+  if (!CanFailedWriteRemoveMark(Descriptor(open(directory.c_str(), O_RDONLY | O_CLOEXEC)).get())) {
+    GTEST_SKIP() << directory << " is not on ext4";
+  }
+  const auto files = *OpenLinuxFileSystem(directory);
+  const auto file = *files->Open("log", kCreateOrTruncate);
+  file->PreferDirectIo();
+  file->MarkAsOriginal();
+  const FileIdentity identity = *file->GetIdentity();
+
+  const size_t page_bytes = sysconf(_SC_PAGESIZE);
+  auto* pages = static_cast<char*>(
+      mmap(nullptr, 2 * page_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  ASSERT_EQ(mprotect(pages + page_bytes, page_bytes, PROT_NONE), 0);
+  std::fill_n(pages, page_bytes, 'a');
+  // The size is unaligned, so the data reaches the kernel without a copy.
+  EXPECT_FALSE(file->Write(0, {pages + page_bytes - 100, 1000}).ok());
+  munmap(pages, 2 * page_bytes);
+  EXPECT_EQ(*file->GetSize(), 1000U);
+  EXPECT_EQ(*file->GetIdentity(), identity);
 }
 
 TEST_F(LinuxFileSystemTest, PersistentHandleSurvivesARenameButNotARecreation) {

@@ -75,6 +75,7 @@ class LinuxFile final : public File {
   }
 
   Status Write(uint64_t offset, std::string_view data) override {
+    if (allocates_before_writes_) RIDGEWAY_RETURN_IF_ERROR(ExtendForWrite(offset, data.size()));
     if (is_direct_) {
       if ((offset | data.size()) % kDirectIoAlignment == 0) {
         return WriteDirect(descriptor_.get(), offset, data, path_);
@@ -96,6 +97,7 @@ class LinuxFile final : public File {
                      kDirectIoAlignment &&
                  fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0;
     if (!is_direct_) posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    allocates_before_writes_ = IsLogSegment(path_) && CanFailedWriteRemoveMark(descriptor_.get());
     is_locked_ = is_direct_ && closer_ != nullptr && IsLogSegment(path_) &&
                  LockFile(descriptor_, F_OFD_SETLK, F_RDLCK);
   }
@@ -176,6 +178,16 @@ class LinuxFile final : public File {
     return result == 0 ? Status() : MakeSystemError(action, path_);
   }
 
+  // Makes the file at least as long as the write. A file without extents has no fallocate, and so
+  // no mark either.
+  Status ExtendForWrite(uint64_t offset, size_t byte_count) {
+    RIDGEWAY_ASSIGN_OR_RETURN(size_bytes, GetSize());
+    if (byte_count == 0 || offset + byte_count <= size_bytes) return {};
+    const int result =
+        RetryOnInterrupt([&] { return fallocate(descriptor_.get(), 0, offset, byte_count); });
+    return result != 0 && errno == EOPNOTSUPP ? Status() : CheckResult(result, "write");
+  }
+
   // Drops the clean pages below `offset`, and starts the writeback of the dirty ones, which the
   // next call drops. It does not wait, and leaves any write error for Sync to report.
   void ReleaseCachedPages(uint64_t offset, size_t transferred_bytes) {
@@ -190,6 +202,7 @@ class LinuxFile final : public File {
   const std::shared_ptr<FileCloser> closer_;
   std::atomic<bool> is_direct_ = false;
   bool is_locked_ = false;
+  bool allocates_before_writes_ = false;
   std::atomic<uint64_t> cached_bytes_ = 0;
 };
 

@@ -76,4 +76,9 @@ int64_t ReadOriginalMark(int descriptor) {
 
 bool UsesChangeTimeAsMark(int descriptor) { return !FindMarkOffset(descriptor).has_value(); }
 
+bool CanFailedWriteRemoveMark(int descriptor) {
+  struct statfs file_system {};
+  return fstatfs(descriptor, &file_system) == 0 && file_system.f_type == EXT4_SUPER_MAGIC;
+}
+
 }  // namespace ridgeway

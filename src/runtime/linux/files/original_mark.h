@@ -18,4 +18,8 @@ int64_t ReadOriginalMark(int descriptor);
 
 bool UsesChangeTimeAsMark(int descriptor);
 
+// True on ext4, which truncates a file after a write that extends it has failed or was cut short.
+// The caller must then extend the file before such a write.
+bool CanFailedWriteRemoveMark(int descriptor);
+
 }  // namespace ridgeway
