@@ -43,6 +43,20 @@ The tree's insert and the executor were changed at the same time, for bulk loads
 
 The first of the later runs had a median latency of 194 ms instead of 3. The generator needs 96% of its core at this rate, and was that late in another run.
 
+## On 32 cores
+
+8 nodes, 20M entries, 25,000 clients and no PGO, in three alternating runs each. **The target of 500,000/s is missed.**
+
+| Host | Builds | Served, 1,000/s | Failed, thousands |
+| --- | --- | --- | --- |
+| First, runs of 10 s | c71dc75d | 313, 359, 346 | 656, 394, 428 |
+| | 1a1aef2e, with about half of these changes | 406, 404, 420 | 136, 185, 79 |
+| A slower one, the first and last window of 24 s | 1a1aef2e | 339 to 281, 396 to 328, 427 to 350 | Not recorded |
+| | e54b25f6 | 403 to 287, 434 to 389, 424 to 378 | Not recorded |
+
+In the last runs every loop was 90 to 95% busy, at about 17 µs a create, and the I/O threads 55 to 70%. A create took 1.6 attempts, which saturated the generators too. In one run a node led no shard.
+The cause of the falling rate is not traced. Refusals doubled by the 16th second, when the logs also had the size at which snapshots are forced.
+
 ## Ideas without gain
 
 | Idea | Result |
@@ -61,7 +75,7 @@ The first of the later runs had a median latency of 194 ms instead of 3. The gen
 ## What stands in the way
 
 The profile is flat. An apply takes 1.8 to 2.2 µs: 0.9 for the prefetch stages of a group, which wait for page walks, and 0.6 for the insert. Replication and the log take about 1.2 µs of each follower and 2 of the leader.
-The leader needs another 1.5 for admission, compression and the reply. The hottest node of the layout above is then offered about 1.05 cores. 700,000 a second would need even shards and 11.4 µs.
+The leader needs another 1.5 for admission, compression and the reply. 500,000 a second allow 16 µs on even shards, but only about 12 with the layout above, and an overload then adds the cost of its retries. 700,000 a second would need even shards and 11.4 µs.
 
 A commit that extends its segment takes the log thread 230 to 380 µs, on the I/O thread's core. More spare segments would avoid that, but would return the commits below 64 KiB to the loop's core.
 
