@@ -26,6 +26,9 @@ frames waited for them. The handshakes took half of the nodes' CPU time, so the 
 
 The generators were up to 4.8 and 2.8 s late. With three busy processes on each core for 8 s, neither version had a storm at this size. With six, the new one made 4,600 handshakes, and no call failed that started afterwards.
 
+The tester's own case has four nodes on one core, 6,000 clients and 5 s without UDP. At 15,000/s, the slowest lookup 8 to 20 s after the outage fell from 11.8 s to 65 ms. At its 30,000/s, that core of a busy host was saturated even without an outage. The slowest
+lookup then took 0.8 and 3.5 s in two runs, with no handshake in that period, and 10 to 12 s in two runs before an answered ping also cancelled the handshakes.
+
 **Tests.** `HandshakeStormTest`. The simulator has no handshakes.
 
-**Remaining.** Calls that start in the first seconds of an 8 s outage still time out, since the change to TCP takes thousands of clients longer than that.
+**Remaining.** Calls that start in the first seconds of an 8 s outage still time out, since the change to TCP takes thousands of clients longer than that. [Clients that restart together](uneven-handshakes.md) still need one handshake each, and nothing was tried for them.

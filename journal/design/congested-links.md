@@ -81,7 +81,7 @@ The last two served the whole doubled rate, because paced rounds raise the capac
 | 0.01 s | 0 | 2 | 0 |
 | 0.01 s, with real-time priority for all processes | 4 | 25,606 | 0 |
 
-The nodes shared two cores of a busy host, and the generators were up to 2.4 s late. In the last run two nodes logged a local fault, whose kind was not kept, and calls were still slow 14 s after the burst.
+The nodes shared two cores of a busy host, and the generators were up to 2.4 s late. In the last run `local_fault` was logged four times, of a kind that was not kept, and calls were still slow 14 s after the burst.
 
 ## The plan that blocked the first version
 
