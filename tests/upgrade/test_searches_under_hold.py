@@ -7,9 +7,15 @@ import ridgeway
 
 from mixed_cluster import CURRENT, run_previous_cluster
 from test_garbage import create_files, drain_garbage
+from test_restore_concurrency import copy_missing_file
+from test_restore_safety import (DELAY_S, assert_each_object_is_live_or_delivered,
+                                 signal_after_first_file)
+from test_shared_locations import get_queue_state, start_restore_of_copies
 from test_suspension_under_hold import end_suspension, kill_import_during_its_suspension
 
 pytestmark = pytest.mark.upgrades_from("0.2.0", "0.3.0")
+
+LARGE_FILE_COUNT = 100_000  # A signal reaches the restore of that many files before its end.
 
 
 @pytest.fixture
@@ -56,3 +62,86 @@ def test_copies_keep_the_delivery_suspended(cluster, client, tmp_path):
     assert drain_garbage(cluster, client) == []
     cluster.run("garbage", "resume", "shared-locations")
     assert cluster.run_json("garbage", "status")["location_count"] == 0
+
+
+def test_enable_refuses_restored_files_with_trashed_originals(cluster, client, tmp_path):
+    cluster.run("backup", tmp_path / "backup")
+    client.rename("/data", "/renamed")
+    client.remove_tree("/renamed")
+    cluster.run("restore", tmp_path / "backup", "--path", "/data")
+    (tree,) = client.list_trash()
+    refusal = cluster.run("garbage", "enable", expected_status=1).stderr
+    assert f'7:1: "/renamed/1" in the trash (id {tree.id}), "/data/1"' in refusal
+    assert get_queue_state(cluster) == (False, [])
+    cluster.run("trash", "purge", tree.id)
+    cluster.run("garbage", "enable")
+    assert get_queue_state(cluster) == (True, [])
+    assert drain_garbage(cluster, client) == []
+
+
+def test_backup_with_shared_locations_restores_suspended(cluster, client, tmp_path):
+    cluster.run("garbage", "enable", "--delay", DELAY_S)
+    client.create("/link", locations=[(7, 3)])
+    cluster.run("backup", tmp_path / "backup")
+    client.delete("/link")
+    client.remove_tree("/data", permanent=True)
+    for options in ([], ["--merge"]):
+        assert '"/link"' in cluster.run("restore", tmp_path / "backup", *options).stderr
+        assert get_queue_state(cluster) == (True, ["shared-locations"])
+    assert '"/link"' in end_suspension(cluster, expected_status=1).stderr
+    cluster.run("garbage", "enable", "--delay", 0)
+    client.delete_many(["/link", "/data/1"])
+    assert drain_garbage(cluster, client) == []
+    end_suspension(cluster)
+    assert drain_garbage(cluster, client) == [1]
+
+
+def test_restore_of_copies_suspends_a_queue_that_is_enabled_meanwhile(cluster, client, tmp_path):
+    client.remove_tree("/data", permanent=True)
+    create_files(client, "/data", range(LARGE_FILE_COUNT))
+    cluster.run("backup", tmp_path / "backup")
+    process = start_restore_of_copies(cluster, client, tmp_path / "backup", signal.SIGSTOP)
+    try:
+        cluster.run("garbage", "enable", "--skip-check")
+    finally:
+        process.send_signal(signal.SIGCONT)
+    assert process.wait() == 1
+    assert get_queue_state(cluster) == (True, ["shared-locations"])
+
+
+def back_up_and_remove_files(cluster, client, backup_path):
+    """Returns the command that restores /team/data, whose locations are then in the queue."""
+    client.remove_tree("/data", permanent=True)
+    cluster.run("garbage", "enable", "--delay", DELAY_S)
+    create_files(client, "/team/data", range(LARGE_FILE_COUNT))
+    cluster.run("backup", backup_path)
+    client.remove_tree("/team", permanent=True)
+    return ["restore", backup_path, "--threads=1", "--timeout=60"]
+
+
+def test_concurrent_restores_suspend_the_delivery(cluster, client, tmp_path):
+    restore = back_up_and_remove_files(cluster, client, tmp_path / "backup")
+    process = signal_after_first_file(cluster, client, [*restore, "--path=/team/data"],
+                                      signal.SIGSTOP)
+    try:
+        copy_missing_file(cluster, tmp_path / "backup")
+    finally:
+        process.send_signal(signal.SIGCONT)
+    assert process.wait() == 1
+    assert get_queue_state(cluster) == (True, ["shared-locations"])
+    client.delete("/copy")
+    end_suspension(cluster)
+    assert_each_object_is_live_or_delivered(cluster, client, range(LARGE_FILE_COUNT))
+
+
+@pytest.mark.parametrize("repair", ["merge", "resume"])
+def test_repair_of_a_killed_restore_cancels_its_entries(cluster, client, tmp_path, repair):
+    restore = back_up_and_remove_files(cluster, client, tmp_path / "backup")
+    assert signal_after_first_file(cluster, client, restore, signal.SIGKILL).wait() != 0
+    if repair == "merge":
+        cluster.run(*restore, "--merge")
+    else:
+        client.delete(f"/team/data/{next(iter(client.list('/team/data', limit=1))).name}")
+        end_suspension(cluster)
+    assert get_queue_state(cluster) == (True, [])
+    assert_each_object_is_live_or_delivered(cluster, client, range(LARGE_FILE_COUNT))
