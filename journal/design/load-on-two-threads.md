@@ -49,7 +49,7 @@ a least interval between large commits was not tried. The rest is the flat profi
 The stored bytes are unchanged: the same 650,000 random operations gave the same serialized leaves with this tree and with that of 0.3.0.
 
 **Costs.** A node that crashes during a load replays up to 384 MiB of log, for some seconds, even if its states are small. The first lookup on a node that serves only a load may wait for slices of 400 µs.
-A client that writes over 830 files a second to a shard in batches now holds a connection to it, and detects a silent leader 250 ms later.
+A client that writes over 830 files a second to a shard in batches now holds a connection to it, and detects a silent leader 250 ms later. [After a stall](../bugs/small-batches-wait-for-a-stream.md) it returns to datagrams.
 
 ## What did not help
 

@@ -18,7 +18,8 @@ using Delivery = ClientTransport::Delivery;
 // This many calls at once are bulk work, which uses TCP while it is sustained. Independent
 // requests never reach the threshold, so they open no connection.
 constexpr size_t kMinStreamCallCount = 96;
-// A write costs the nodes at least as much as this many lookups, and counts as that many calls.
+// A write costs the nodes at least as much as this many lookups, and counts as that many calls,
+// except after a stall of the stream.
 constexpr size_t kLookupsPerWrite = 6;
 constexpr size_t kMaxStreamBatchBytes = 16 << 10;
 constexpr size_t kMaxDatagramBatchBytes = kMaxDatagramFrameBytes - RequiredEntry::kMaxPrefixBytes;
@@ -421,11 +422,12 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
                                std::max(resumed_at_, flush.queue.send_interval_expiry));
       }))
     return;
-  const size_t weight = flush.request_class == RequestClass::kWrite ? kLookupsPerWrite : 1;
+  const bool is_write = flush.request_class == RequestClass::kWrite;
+  const size_t weight =
+      is_write && !flush.queue.bulk_rate.IsSuspended(flush.now) ? kLookupsPerWrite : 1;
   const bool is_bulk_work = HasAtLeast(calls, kMinStreamCallCount / weight);
   // A datagram would overtake the writes in the stream, and a shard stores results in their order.
-  const bool follows_writes =
-      flush.request_class == RequestClass::kWrite && flush.queue.window.IsInUse();
+  const bool follows_writes = is_write && flush.queue.window.IsInUse();
   const bool is_sustained =
       (is_bulk_work || follows_writes) && flush.queue.bulk_rate.IsSustained(flush.now);
   auto [node, probed_node] = policy_.ChooseTarget(calls.front(), is_bulk_work, flush.now);
@@ -603,6 +605,7 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
     if (call.GetRequestClass() == RequestClass::kWrite) BindWrite(call, now);
   }
   binding.node = frame.node;
+  binding.uses_stream = frame.delivery == Delivery::kStream;
   binding.sent_at = now;
 
   Request& request = call.request;

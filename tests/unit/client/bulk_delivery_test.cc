@@ -22,6 +22,18 @@ class BulkDeliveryTest : public ClientFixture {
     EXPECT_EQ(std::ranges::count_if(results, &Result<Entry>::ok), file_count);
   }
 
+  // Creates 50 files every 10 ms for `duration`. Returns how many batches took 100 ms or longer.
+  size_t CountSlowBatches(Duration duration) {
+    size_t slow_count = 0;
+    for (const TimePoint end = simulator_.Now() + duration; simulator_.Now() < end;) {
+      const TimePoint start = simulator_.Now();
+      CreateBatch(50);
+      if (simulator_.Now() - start >= 100ms) ++slow_count;
+      simulator_.RunFor(10ms);
+    }
+    return slow_count;
+  }
+
   size_t created_count_ = 0;
 };
 
@@ -51,6 +63,23 @@ TEST_F(BulkDeliveryTest, WritesUseAConnectionFromALowerRateOn) {
   create_for_five_seconds(50);
   EXPECT_EQ(stream_frame_count_, 0);
   create_for_five_seconds(200);
+  EXPECT_GT(stream_frame_count_, 0);
+}
+
+// The suspensions take 5, 10 and 20 s, so three batches test the stream.
+TEST_F(BulkDeliveryTest, WritesReturnToDatagramsWhileConnectionsFail) {
+  drops_stream_frames_ = true;
+  EXPECT_EQ(CountSlowBatches(25s), 3);
+}
+
+// TCP retransmits a lost segment after 200 ms, which is before the timeout of the attempt.
+TEST_F(BulkDeliveryTest, WritesUseDatagramsForALimitedTimeAfterARetransmission) {
+  stream_delay_ = 200ms;
+  EXPECT_EQ(CountSlowBatches(4s), 1);
+  EXPECT_EQ(client_->GetStatistics().timeout_count, 0);
+  stream_delay_ = 0s;
+  stream_frame_count_ = 0;
+  EXPECT_EQ(CountSlowBatches(4s), 0);
   EXPECT_GT(stream_frame_count_, 0);
 }
 

@@ -241,12 +241,19 @@ std::unique_ptr<AsyncClient> ClientFixture::CreateClient(const ClientConfig& con
     HostCache* GetHostCache() override { return fixture.host_cache_; }
     void Send(const Address& node, GroupId destination, std::string_view frame,
               Delivery delivery) override {
-      if (delivery == Delivery::kStream) ++fixture.stream_frame_count_;
-      inner->Send(node, destination, frame, delivery);
+      if (delivery == Delivery::kDatagram) return inner->Send(node, destination, frame, delivery);
+      ++fixture.stream_frame_count_;
+      if (fixture.drops_stream_frames_) return;
+      if (fixture.stream_delay_ == 0s) return inner->Send(node, destination, frame, delivery);
+      fixture.client_process_.GetLoop().StartTimer(
+          fixture.stream_delay_, guard.Wrap([=, this, bytes = std::string(frame)] {
+            inner->Send(node, destination, bytes, delivery);
+          }));
     }
 
     ClientFixture& fixture;
     const std::unique_ptr<ClientTransport> inner = fixture.client_process_.CreateClientTransport();
+    CallbackGuard guard;
   };
   return CreateAsyncClient(client_process_.GetLoop(), std::make_unique<Transport>(*this),
                            {cluster_.GetAddresses()}, config);

@@ -120,6 +120,8 @@ class ClientFixture : public testing::Test {
   simulation::Process& client_process_ = client_machine_.Start();
   HostCache* host_cache_ = nullptr;  // For CreateClient.
   size_t stream_frame_count_ = 0;
+  bool drops_stream_frames_ = false;
+  Duration stream_delay_{};  // Added to each request frame with Delivery::kStream.
   std::unique_ptr<AsyncClient> client_;
 };
 
