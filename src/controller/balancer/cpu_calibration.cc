@@ -26,6 +26,8 @@ constexpr double kMinWaitFraction = 0.15;
 constexpr double kMinWaitRatio = 1.5;
 // A burst of relayed reads ends sooner than this.
 constexpr Duration kSlowdownRiseTime = 10s;
+// A saturated host hardly contradicts a slowdown below 1, so a short skew must not cause one.
+constexpr Duration kSpeedupTime = 30s;
 // Without evidence, a slowdown returns to 1 with this time constant.
 constexpr Duration kSlowdownLifetime = 10min;
 
@@ -69,9 +71,11 @@ void UpdateSlowdown(CpuCalibration& node, const CpuSample& typical, double typic
     // A host that is wrongly taken to be fast stays overloaded, so that needs stronger evidence.
     const bool can_prove_speed =
         own.utilization < kMaxMeasuredUtilization && load_ratio >= 2 * kMinLoadRatio;
-    const double floor =
-        can_prove_speed ? std::clamp(upper_bound * kWorkTolerance, kMinSlowdown, 1.0) : 1;
-    node.slowdown = std::min(node.slowdown, std::max(upper_bound, floor));
+    node.slowdown = std::min(node.slowdown, std::max(upper_bound, 1.0));
+    const double fast_slowdown = std::max(upper_bound * kWorkTolerance, kMinSlowdown);
+    if (can_prove_speed && fast_slowdown < node.slowdown) {
+      node.slowdown = ApproachTarget(node.slowdown, fast_slowdown, elapsed, kSpeedupTime);
+    }
   }
   node.slowdown = std::min(node.slowdown, kMaxSlowdown);
   const double wait_ratio = ComputeWaitFactor(own) / typical_wait_factor;

@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kNodeCount = 16;
 constexpr double kCpu = 0.4 * kNodeCount;
 constexpr Duration kForever = 24h;
+constexpr double kCpuPerBatchedWrite = 7e-6;
 
 void KeepUnchanged(Duration /*time*/, std::vector<Cell>& /*cells*/) {}
 
@@ -180,6 +181,31 @@ TEST_P(PolicyTest, ReadPlanDoesNotJustifyASecondLeadershipOnABusyNode) {
   cluster_.SetFollowerShare(3, 0.45);
   cluster_.SetFollowerShare(kNodeCount, 0.8);
   EXPECT_EQ(cluster_.Replay(MakeUniformTrace(kCpu), 20s).leader_change_count, 0);
+}
+
+// At the start of a bulk load, the nodes' requests differ in cost, so one node can seem fast.
+TEST_P(PolicyTest, HostThatBrieflySeemedFastGetsNoSecondLeadership) {
+  cluster_.SetHost(3, {.speed = 10});
+  cluster_.Replay(MakeUniformTrace(kCpu / 2), 3s);
+  cluster_.SetHost(3, {});
+  const Trace skewed_writes = [&](Duration time, std::vector<Cell>& cells) {
+    if (time > 0s) return;
+    for (const auto& [key, partition] : cluster_.partitions()) {
+      for (const size_t index : partition.cell_indexes) {
+        if (partition.route.shard() == 2) cells[index].cpu *= 1.8;
+        cells[index].write_frames_per_second = cells[index].cpu / kCpuPerBatchedWrite;
+      }
+    }
+  };
+  EXPECT_EQ(cluster_.Replay(skewed_writes, 30s).leader_change_count, 0);
+  EXPECT_LE(cluster_.GetLoadImbalance(), 1.25);
+}
+
+TEST_P(PolicyTest, HostThatStaysFastKeepsMoreLoad) {
+  cluster_.SetHost(3, {.speed = 3});
+  cluster_.Replay(MakeUniformTrace(kCpu), 90s);
+  cluster_.SetFollowerShare(2, 0.6);
+  EXPECT_EQ(cluster_.Replay(KeepUnchanged, 30s).move_count, 0);
 }
 
 TEST_P(PolicyTest, NodeThatServesReadsAsAFollowerShedsItsOwnLoad) {
