@@ -9,7 +9,14 @@ In the trace model such a host receives the leadership of a neighbour whose shar
 
 **It is an old bug.** The test fails with the same figures without the [rule for transfers under read plans](leader-transfer-under-read-plans.md), which we had suspected. That rule only refuses transfers.
 
-**Fix.** A slowdown falls below 1 with a time constant of 30 s. It still falls to 1 at once.
+**Fix.** A slowdown falls below 1 with a time constant of 30 s. It still falls to 1 at once. The lowest and highest slowdown in the first 10 s of a load, in six alternating runs of 8 nodes that shared 8 busy cores:
+
+| | Lowest | Highest |
+| --- | --- | --- |
+| Before | 0.99, 0.60, 0.63, 0.97, 0.58, 0.84 | 1.07 to 1.48 |
+| After | 1.00 in each | 1.10 to 1.37 |
+
+None of these runs moved a leadership. The high values remain; a node that seems slow can still lose its leadership.
 
 **Cost.** A host that is really twice as fast is known to be so after about a minute of load, instead of at once. Until then it gets a typical share.
 

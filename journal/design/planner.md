@@ -21,7 +21,7 @@ I replayed the first two estimators on the recorded samples of those servers:
 | The same with 1.3 and 25%, and twice the tolerance for "fast" (chosen) | Equal hosts mostly stay at 1. A host of half the speed is underestimated, at about 1.5 |
 
 Two more faults showed later. A new leader took its first report for 3 s of evidence. And the mean of the waiting times included the saturated host
-itself, which hid it among four nodes; it is now the median.
+itself, which hid it among four nodes; it is now the median. And the immediate fall [made equal hosts seem fast](../bugs/host-taken-for-fast.md).
 
 **A saturated leader hides its load.** On 10 real nodes at 250,000/s, one shared its core with three busy loops. It dropped datagrams, so at 0.24 times the
 speed it was still predicted to be near the limit. It kept its leadership for 24 s, and 12,660 requests failed. Such a leader is now taken to be offered at

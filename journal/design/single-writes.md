@@ -54,8 +54,8 @@ The first of the later runs had a median latency of 194 ms instead of 3. The gen
 | A slower one, the first and last window of 24 s | 1a1aef2e | 339 to 281, 396 to 328, 427 to 350 | Not recorded |
 | | e54b25f6 | 403 to 287, 434 to 389, 424 to 378 | Not recorded |
 
-In the last runs every loop was 90 to 95% busy, at about 17 µs a create, and the I/O threads 55 to 70%. A create took 1.6 attempts, which saturated the generators too. In one run a node led no shard.
-The cause of the falling rate is not traced. Refusals doubled by the 16th second, when the logs also had the size at which snapshots are forced.
+In the last runs every loop was 90 to 95% busy, at about 17 µs a create, and the I/O threads 55 to 70%. A create took 1.6 attempts, which saturated the generators too. In one run a node [led no shard](../bugs/host-taken-for-fast.md).
+The cause of the falling rate is [not traced](create-overload.md). Refusals doubled by the 16th second, when the logs also had the size at which snapshots are forced.
 
 ## Ideas without gain
 
