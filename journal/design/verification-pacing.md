@@ -60,15 +60,10 @@ After a single import, a paced verification of over a minute makes `status` repo
 
 ## The searches of the commands
 
-From feature version 7 on, `garbage enable`, `garbage resume` and a repeated restore no longer search for second owners or for queued locations of existing files. Those searches held the whole backlog in memory and
-sorted all locations, and one duplicate of any team left the delivery of all suspended. The model of the design has no such search.
+`garbage enable`, `garbage resume` and a repeated restore search for second owners, and for queued locations of existing files, at every feature version. The searches hold the whole backlog in memory and
+sort all locations, and one duplicate of any team leaves the delivery of all suspended.
 
-| Kept | Why |
-| --- | --- |
-| The marking of shared files | Programs without the queue rely on the mark |
-| A command that ends removes the entries of the files that it wrote | It reads only the queue, and `admin check` would otherwise fail for a whole delay. After a killed one it does |
-| A mirror or a partial restore names a second owner of its own locations, and fails | The search is filtered, and the user has probably made a mistake |
-| The search of a recovery | The model omits recoveries |
+216846b3 omitted them from feature version 7 on, since the verification drops such an entry and the model of the design has no such search. That [lost data](../bugs/killed-restore-frees-data-with-the-queue-off.md), and was reverted.
 
 ## Not measured
 

@@ -92,8 +92,7 @@ Result<EntryCounts> VerifyWithoutCluster(const BackupReader& backup, const Resto
   RIDGEWAY_ASSIGN_OR_RETURN(verified,
                             VerifyAndSearch(backup, scope, has_queue, thread_count, check_path));
   const Status sharing = CheckNoLocationIsShared(
-      verified.shared,
-      "below feature version 7, a restore of the whole backup leaves the delivery suspended");
+      verified.shared, "a restore of the whole backup leaves the delivery suspended");
   if (!sharing.ok()) PrintMessage("warning: " + sharing.message());
   return verified.counts;
 }

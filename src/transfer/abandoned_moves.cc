@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
+#include "namespace/garbage_queue.h"
 #include "protocol/garbage_messages.h"
 #include "protocol/location_digest.h"
 #include "transfer/deferred_updates.h"
@@ -64,10 +65,10 @@ Status QueueLocations(Client& client, const std::string& directory,
 }  // namespace
 
 TimePoint ComputeKeepDeadline(const GarbageReplies& queues) {
-  // A shard would deliver a queued location although its new owner has it.
-  if (!VerifiesDeliveries(queues)) return TimePoint::max();
   uint64_t delay_s = kMaxGarbageDelaySeconds;
   for (const pb::GarbageReply& queue : queues) {
+    // Such a shard would deliver a queued location although its new owner has it.
+    if (queue.feature_version() < kVerifiedGarbageFeatureVersion) return TimePoint::max();
     if (queue.has_partitions()) delay_s = std::min(delay_s, queue.header().settings().delay_s());
   }
   return GetEnvironment().Now() + std::chrono::seconds(delay_s / 2) - kWriteMargin;

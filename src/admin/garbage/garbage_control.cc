@@ -7,7 +7,6 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/feature_version.h"
-#include "namespace/garbage_queue.h"
 #include "protocol/garbage_messages.h"
 #include "shard/recovery/suspension.h"
 
@@ -185,12 +184,6 @@ pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies) {
 bool MayDeliverLocations(const pb::GarbageReply& queue) {
   return queue.header().settings().enabled() || queue.header().location_count() > 0 ||
          queue.has_unqueued_trees();
-}
-
-bool VerifiesDeliveries(const GarbageReplies& replies) {
-  return std::ranges::all_of(replies, [](const pb::GarbageReply& queue) {
-    return queue.feature_version() >= kVerifiedGarbageFeatureVersion;
-  });
 }
 
 bool HasSuspension(const GarbageReplies& replies, std::string_view reason) {

@@ -43,10 +43,6 @@ pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies);
 // A disabled queue still delivers its backlog.
 bool MayDeliverLocations(const pb::GarbageReply& queue);
 
-// True if every shard delivers only verified locations. A second owner or a queued location of an
-// existing file is then harmless, so no command needs to search for one.
-bool VerifiesDeliveries(const GarbageReplies& replies);
-
 // Returns true if any shard has it.
 bool HasSuspension(const GarbageReplies& replies, std::string_view reason);
 

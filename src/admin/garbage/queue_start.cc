@@ -62,8 +62,7 @@ Status WaitForAllVoters(Session& session, const GarbageReplies& queues) {
 }
 
 // The backlog is an owner too. It is delivered even if the queue stays off, so it comes first.
-Status EnsureOwnersAreUnique(Session& session, const GarbageReplies& queues) {
-  if (VerifiesDeliveries(queues)) return MarkOwnersOfSharedLocations(session);
+Status EnsureOwnersAreUnique(Session& session) {
   RIDGEWAY_RETURN_IF_ERROR(
       RetryIfReplicasMove(session, [&] { return CancelLocationsOfExistingFiles(session); }));
   RIDGEWAY_ASSIGN_OR_RETURN(
@@ -115,7 +114,7 @@ Status EnableGarbageQueues(Session& session, std::optional<uint64_t> delay_s, bo
   if (is_off && MayLackSettings(queues)) RIDGEWAY_RETURN_IF_ERROR(CheckNoNodeIsDown(session));
   const bool searches = is_off && !skips_search;
   if (searches) RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, kSearchSuspension));
-  Status status = searches ? EnsureOwnersAreUnique(session, queues) : Status();
+  Status status = searches ? EnsureOwnersAreUnique(session) : Status();
   if (status.ok()) status = ExtendRestoreSuspensions(session);
   if (status.ok()) status = ConfigureQueues(session, /*enabled=*/true, delay_s);
   if (!searches && !HasSuspension(queues, kSearchSuspension)) return status;

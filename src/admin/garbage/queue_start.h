@@ -15,8 +15,7 @@ inline constexpr std::string_view kSharingAdvice =
     "delete all but one file of each location, or purge them from the trash";
 
 // Without `delay_s`, the delay stays as it is. Unless `skips_search`, a queue that is off stays so
-// while files share a location and not all shards verify their deliveries. It also does while a
-// node is down that may have no settings.
+// while files share a location. It also does while a node is down that may have no settings.
 Status EnableGarbageQueues(Session& session, std::optional<uint64_t> delay_s, bool skips_search);
 
 Status DisableGarbageQueues(Session& session);

@@ -144,7 +144,7 @@ Status RestoreGuard::EndSuspension(bool expects_sharing, const LocationSelection
   const bool searches_all =
       expects_sharing || enables_queue || suspension_->has_taken_over() || !change.ok();
   const LocationSelection selection = searches_all ? LocationSelection() : restored;
-  const bool finds_copies = searches_all ? !suspension_->is_verified() : refuses_copies_;
+  const bool finds_copies = searches_all || refuses_copies_;
   // SearchOwners marks files only with the queue on. With the queue off, `expects_sharing` means a
   // new cluster, which has only the files and the marks of the backup.
   const bool is_new_cluster = expects_sharing && !may_deliver_;
@@ -154,19 +154,14 @@ Status RestoreGuard::EndSuspension(bool expects_sharing, const LocationSelection
   if (may_deliver_ || !change.ok()) shared = suspension_->SearchOwners(selection, finds_copies);
   RIDGEWAY_RETURN_IF_ERROR(AddContext(context, shared.status()));
   const Status sharing = CheckNoLocationIsShared(*shared, kSharingAdvice);
-  const bool stays_suspended = !sharing.ok() && !suspension_->is_verified();
   if (reason != kRestoreOverflowSuspension) {
-    WarnIfStillSuspended(reason, suspension_->End(stays_suspended ? kSharingSuspension : ""));
+    WarnIfStillSuspended(reason, suspension_->End(sharing.ok() ? "" : kSharingSuspension));
   } else if (may_deliver_) {
     WarnIfStillSuspended(reason, Status(ErrorCode::kNoSpace,
                                         "too many other restores or imports are running "
                                         "or were interrupted"));
   }
-  if (stays_suspended) {
-    WarnIfStillSuspended(kSharingSuspension, sharing);
-  } else if (!sharing.ok()) {
-    PrintMessage(sharing.message());
-  }
+  WarnIfStillSuspended(kSharingSuspension, sharing);
   RIDGEWAY_RETURN_IF_ERROR(AddContext("verify the data of the created files", change));
   if (sharing.ok() || searches_all) return {};
   return Status(ErrorCode::kExists,

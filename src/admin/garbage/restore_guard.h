@@ -40,8 +40,6 @@ class RestoreGuard {
   // `expects_sharing`, it searches all locations, and sharing is no error. Without may_deliver, it
   // fails if the settings change instead. All attempts of one restore have the same `restore_name`,
   // and each takes the suspensions of the earlier ones over.
-  // If the shards verify their deliveries, it searches only for the second owners that it fails
-  // for, and leaves no kSharingSuspension.
   Status RunUnderSuspension(std::string_view restore_name, bool expects_sharing,
                             const LocationSelection& restored, LocationPredicate is_created,
                             absl::FunctionRef<Status()> restore_entries);

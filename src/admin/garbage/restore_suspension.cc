@@ -128,7 +128,6 @@ Result<GarbageReplies> RestoreSuspension::Suspend() {
   if (own_starts_.empty()) RIDGEWAY_RETURN_IF_ERROR(WaitForQueueEnds(*session_).status());
   RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(*session_, reason_));
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(*session_));
-  is_verified_ = VerifiesDeliveries(queues);
   fence_ids_.clear();
   for (const pb::GarbageReply& queue : queues) fence_ids_.insert(FindFenceId(queue, reason_));
   if (std::ranges::any_of(queues, IsBelowFenceVersion)) fence_ids_.clear();
@@ -165,8 +164,7 @@ Status RestoreSuspension::EndForeignSuspension(Session& session, const std::stri
   }
   // SearchOwners marks files only with the queue on.
   const Status marking = MarkOwnersOfSharedLocations(session);
-  const Result<SharedLocations> shared =
-      marking.ok() ? suspension.SearchOwners({}, !suspension.is_verified_) : marking;
+  const Result<SharedLocations> shared = marking.ok() ? suspension.SearchOwners({}) : marking;
   Status status = shared.ok() ? CheckNoLocationIsShared(*shared, kSharingAdvice) : shared.status();
   if (status.ok()) return suspension.End();
   if (suspension.reason_ != reason)
@@ -226,7 +224,6 @@ Status RestoreSuspension::CancelEarlierLocations(LocationPredicate is_created) c
 // second.
 Result<SharedLocations> RestoreSuspension::SearchOwners(const LocationSelection& affected,
                                                         bool finds_copies) const {
-  if (is_verified_ && !finds_copies) return SharedLocations();
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(*session_));
   if (takeover_time_ && std::ranges::any_of(queues, MayDeliverLocations)) {
     GetEnvironment().Sleep(
@@ -237,7 +234,7 @@ Result<SharedLocations> RestoreSuspension::SearchOwners(const LocationSelection&
     shared = SearchAndMarkOwners(*session_,
                                  [&] { return FindSharedLocationsInCluster(*session_, affected); });
   }
-  if (!shared.ok() || is_verified_) return shared;
+  RIDGEWAY_RETURN_IF_ERROR(shared.status());
   RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(*session_, [&] {
     return CancelLocationsOfExistingFiles(*session_, affected.is_selected, starts_);
   }));

@@ -12,8 +12,6 @@ namespace ridgeway {
 // it takes that over first, and searches then. So no location is delivered while a restore runs,
 // or on evidence that is older than a write of any restore. The shards enforce the order: each
 // write carries the suspension's fence, and fails once any command has ended the suspension.
-//
-// From kVerifiedGarbageFeatureVersion on, the next verification is that search.
 class RestoreSuspension {
  public:
   // The reason is `reason_prefix` and a random number. Waits while the other restores hold too many
@@ -21,13 +19,11 @@ class RestoreSuspension {
   static Result<RestoreSuspension> BeginForRestore(Session& session,
                                                    const std::string& reason_prefix);
 
-  // Ends the suspension `reason` of another command, unless files share a location that the
-  // queue could free. First marks each file that has a location of a shared file.
+  // Ends the suspension `reason` of another command, unless the queue is on and files share a
+  // location. First marks each file that has a location of a shared file.
   static Status EndForeignSuspension(Session& session, const std::string& reason);
 
   const std::string& reason() const { return reason_; }
-  // See VerifiesDeliveries.
-  bool is_verified() const { return is_verified_; }
   bool has_taken_over() const { return takeover_time_.has_value(); }
 
   // The field of kGarbageFenceExtension. Empty below feature version 6. It changes after a lapse.
@@ -47,8 +43,8 @@ class RestoreSuspension {
   Status CancelEarlierLocations(LocationPredicate is_created) const;
 
   // Call it after the last write. Returns the shared locations among `affected`,
-  // if the queue is on and `finds_copies`. Unless `is_verified`, removes the affected locations of
-  // existing files from the queues.
+  // if the queue is on and `finds_copies`. Removes the affected locations of existing files from
+  // the queues.
   Result<SharedLocations> SearchOwners(const LocationSelection& affected,
                                        bool finds_copies = true) const;
 
@@ -73,7 +69,6 @@ class RestoreSuspension {
   QueueEnds own_starts_;
   QueueEnds starts_;  // Of the earliest suspension that this one has replaced.
   bool covers_foreign_writes_ = false;
-  bool is_verified_ = false;
   TimePoint renewal_time_;
   std::optional<TimePoint> takeover_time_;  // Of the last suspension of a restore.
 };

@@ -119,8 +119,9 @@ std::vector<std::string> DescribeSharedLocations(const SharedLocations& shared) 
 Status CheckNoLocationIsShared(const SharedLocations& shared, std::string_view advice) {
   if (shared.empty()) return {};
   return Status(ErrorCode::kExists,
-                fmt::format("files share locations, and are not marked as shared; {}\n  {}", advice,
-                            fmt::join(DescribeSharedLocations(shared), "\n  ")));
+                fmt::format("files share locations, which the garbage queue would free while a "
+                            "file still has them; {}\n  {}",
+                            advice, fmt::join(DescribeSharedLocations(shared), "\n  ")));
 }
 
 }  // namespace ridgeway

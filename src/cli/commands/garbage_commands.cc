@@ -127,7 +127,7 @@ void AddGarbageCommands(Command& root) {
                             "Seconds for which a location is held back; default: as before, or 0",
                             Presence::kOptional, {0, kMaxGarbageDelaySeconds})
       .AddFlag("--skip-check", arguments->skips_check,
-               "Do not read the namespace to search for files that share a location");
+               "Do not read the namespace to verify that no files share a location");
   garbage.AddCommand("disable", "Queue no further locations; the queued ones stay", arguments,
                      RunDisable);
   garbage.AddCommand("status", "Print the settings and the backlog", arguments, RunStatus);

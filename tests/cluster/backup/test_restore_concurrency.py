@@ -9,8 +9,8 @@ import ridgeway
 
 from local_cluster import wait_until
 from test_garbage import create_files, drain_garbage
-from test_restore_safety import (assert_each_object_is_live_or_delivered, count_files,
-                                 create_source, signal_after_first_file, start_command)
+from test_restore_safety import (assert_each_object_is_live_or_delivered, create_source,
+                                 signal_after_first_file, start_command)
 
 FILE_COUNT = 100_000
 BATCH_FILE_COUNT = 4096
@@ -52,16 +52,16 @@ def run_overlapping_restores(create_cluster, backup_path, deletes_copy):
     return cluster, client, process.returncode, path
 
 
-def test_concurrent_restores_name_their_copies(create_cluster, tmp_path, capfd):
+def test_concurrent_restores_suspend_the_delivery(create_cluster, tmp_path, capfd):
     cluster, client, exit_status, path = run_overlapping_restores(
         create_cluster, tmp_path / "backup", deletes_copy=False)
     client.delete("/copy")
     cluster.run("garbage", "enable", "--delay", 0)
-    assert drain_garbage(cluster, client, held_count=1) == []
+    assert drain_garbage(cluster, client) == []
     assert exit_status == 1
     messages = capfd.readouterr().err
     assert "/copy" in messages and f'"{path}"' in messages
-    assert list_suspensions(cluster) == []
+    cluster.run("garbage", "resume", "shared-locations")
     assert_each_object_is_live_or_delivered(cluster, client, range(FILE_COUNT))
 
 
@@ -70,16 +70,16 @@ def test_copy_deleted_during_a_concurrent_restore_frees_nothing(create_cluster, 
         create_cluster, tmp_path / "backup", deletes_copy=True)
     assert exit_status == 0
     assert list_suspensions(cluster) == []
-    assert_each_object_is_live_or_delivered(cluster, client, range(FILE_COUNT), held_count=1)
+    assert_each_object_is_live_or_delivered(cluster, client, range(FILE_COUNT))
 
 
 def measure_delivery_delay_s(cluster, client, path, *commands):
-    """Deletes the last copy `path` and runs the garbage `commands`, beside an older entry."""
+    """Deletes the last copy `path` and runs the garbage `commands`, which must leave one entry."""
     start_time = time.monotonic()
     client.delete(path)
     for command in commands:
         cluster.run("garbage", *command.split())
-    assert cluster.run_json("garbage", "status")["location_count"] == 2
+    assert cluster.run_json("garbage", "status")["location_count"] == 1
     wait_until(lambda: client.read_garbage().locations, "the delivery of the location")
     return time.monotonic() - start_time
 
@@ -91,7 +91,8 @@ def test_delay_starts_at_the_delete_of_the_last_copy(create_cluster, tmp_path):
     cluster.run("garbage", "enable", "--delay", delay_s)
     client.delete("/copy")
     time.sleep(delay_s + 1)
-    assert measure_delivery_delay_s(cluster, client, path) >= delay_s
+    resumption = "resume shared-locations"
+    assert measure_delivery_delay_s(cluster, client, path, resumption) >= delay_s
 
 
 @pytest.mark.parametrize("first_path, last_path", [("/a/f", "/b/f"), ("/b/f", "/a/f")])
@@ -146,9 +147,11 @@ def test_killed_restore_keeps_its_copy_of_a_restored_file(create_cluster, tmp_pa
         process.wait()
     cluster.run("garbage", "enable", "--delay", 0)
     (reason,) = list_suspensions(cluster)
-    cluster.run("garbage", "resume", reason)
+    assert '"/copy"' in cluster.run("garbage", "resume", reason, expected_status=1).stderr
     client.delete("/copy")
-    assert drain_garbage(cluster, client, held_count=1) == []
+    assert drain_garbage(cluster, client) == []
+    cluster.run("garbage", "resume", reason)
+    assert drain_garbage(cluster, client) == []
 
 
 def kill_restore_and_disable_queue(create_cluster, backup_path):
@@ -198,7 +201,7 @@ def test_backup_with_a_file_of_a_killed_restore_is_refused_after_its_delivery(cr
     cluster.run("garbage", "resume", reason)
     cluster.run("garbage", "enable", "--delay", 0)
     cluster.run("garbage", "disable")
-    assert location.object in drain_garbage(cluster, client, held_count=count_files(client))
+    assert location.object in drain_garbage(cluster, client)
     result = cluster.run("restore", tmp_path / "later_backup", "--path", path,
                          expected_status=None)
     assert result.returncode != 0 and "has delivered garbage" in result.stderr
@@ -242,8 +245,7 @@ def test_replaced_attempt_fails_and_keeps_the_intact_files(create_cluster, tmp_p
     with replace_stopped_restore(cluster, client, tmp_path / "backup") as (process, created_names):
         client.delete(f"/team/data/{created_names[0]}")
         cluster.run("garbage", "enable", "--delay", 0)
-        objects = drain_garbage(cluster, client, held_count=count_files(client))
-        assert set(objects) == {int(created_names[0])}
+        assert drain_garbage(cluster, client) == [int(created_names[0])]
     assert not has_entry(client, f"/team/data/{created_names[0]}")
     assert client.get_disk_usage("/").file_count == FILE_COUNT - 1
     assert process.returncode == 1

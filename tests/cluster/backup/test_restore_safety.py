@@ -31,18 +31,10 @@ def create_source(create_cluster, node_count=1, file_count=20):
     return cluster, client
 
 
-def assert_each_object_is_live_or_delivered(cluster, client, objects, held_count=0,
-                                            repeated_objects=()):
-    """See drain_garbage for `held_count`. `repeated_objects` are delivered twice."""
+def assert_each_object_is_live_or_delivered(cluster, client, objects):
     cluster.run("garbage", "enable", "--delay", 0)
     live_objects = [entry.locations[0].object for _, entry in client.walk("/", server=7)]
-    delivered_objects = drain_garbage(cluster, client, held_count)
-    assert sorted(live_objects + delivered_objects) == sorted([*objects, *repeated_objects])
-
-
-def count_files(client):
-    """The entries of a killed restore's files stay in the queue until a verification."""
-    return client.get_disk_usage("/").file_count
+    assert sorted(live_objects + drain_garbage(cluster, client)) == list(objects)
 
 
 def signal_after_first_file(cluster, client, restore, signal_number):
@@ -83,8 +75,28 @@ def test_interrupted_restore_leaks_and_frees_nothing(create_cluster, tmp_path, s
     elif repair == "resume":
         for reason in cluster.run_json("garbage", "status")["suspensions"]:
             cluster.run("garbage", "resume", reason)
-    assert_each_object_is_live_or_delivered(cluster, client, range(file_count + 1),
-                                            held_count=count_files(client) if repair else 0)
+    assert_each_object_is_live_or_delivered(cluster, client, range(file_count + 1))
+
+
+@pytest.mark.parametrize("repair", ["resume", "merge"])
+def test_removal_with_the_queue_off_frees_no_file_of_a_killed_restore(create_cluster, tmp_path,
+                                                                      repair):
+    file_count = 100_000
+    cluster, client = create_source(create_cluster, file_count=file_count)
+    cluster.run("backup", tmp_path / "backup")
+    client.remove_tree("/team", permanent=True)
+    restore = ["restore", tmp_path / "backup", "--threads=1"]
+    signal_after_first_file(cluster, client, restore, signal.SIGKILL).wait()
+    if repair == "merge":
+        cluster.run(*restore, "--merge")
+    for reason in cluster.run_json("garbage", "status")["suspensions"]:
+        cluster.run("garbage", "resume", reason)
+    restored_objects = [int(entry.name) for entry in client.list("/team/data")]
+    assert restored_objects
+    cluster.run("garbage", "disable")
+    client.remove_tree("/team", permanent=True)
+    cluster.run("garbage", "enable", "--delay", 0)
+    assert sorted(restored_objects + drain_garbage(cluster, client)) == list(range(file_count))
 
 
 def test_restore_with_creates_in_doubt_leaks_nothing(create_cluster, tmp_path):
@@ -108,12 +120,11 @@ def test_restore_with_creates_in_doubt_leaks_nothing(create_cluster, tmp_path):
     process.wait()
     for reason in cluster.run_json("garbage", "status")["suspensions"]:
         cluster.run("garbage", "resume", reason)
-    assert_each_object_is_live_or_delivered(cluster, client, range(file_count),
-                                            held_count=count_files(client))
+    assert_each_object_is_live_or_delivered(cluster, client, range(file_count))
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
-def test_file_deleted_during_a_restore_is_delivered(create_cluster, tmp_path, signal_number):
+def test_file_deleted_during_a_restore_is_queued_once(create_cluster, tmp_path, signal_number):
     file_count = 100_000
     cluster, client = create_source(create_cluster, file_count=file_count)
     cluster.run("backup", tmp_path / "backup")
@@ -121,18 +132,13 @@ def test_file_deleted_during_a_restore_is_delivered(create_cluster, tmp_path, si
     process = signal_after_first_file(
         cluster, client, ["restore", tmp_path / "backup", "--threads=1", "--timeout=60"],
         signal_number)
-    deleted_objects = [int(entry.name) for entry in client.list("/team/data", limit=10)]
-    for number in deleted_objects:
-        client.delete(f"/team/data/{number}")
+    for entry in client.list("/team/data", limit=10):
+        client.delete(f"/team/data/{entry.name}")
     process.send_signal(signal.SIGCONT)
     process.wait()
-    if reasons := cluster.run_json("garbage", "status")["suspensions"]:
-        assert signal_number == signal.SIGKILL
-        cluster.run("garbage", "resume", *reasons)
-    # Only a restore that ends removes the former entries of its files.
-    assert_each_object_is_live_or_delivered(
-        cluster, client, range(file_count), held_count=count_files(client) if reasons else 0,
-        repeated_objects=deleted_objects if reasons else [])
+    for reason in cluster.run_json("garbage", "status")["suspensions"]:
+        cluster.run("garbage", "resume", reason)
+    assert_each_object_is_live_or_delivered(cluster, client, range(file_count))
 
 
 def test_restore_after_a_recovery_that_lost_queued_locations(create_cluster, tmp_path):
@@ -181,13 +187,10 @@ def test_whole_restore_notices_a_trashed_copy(create_cluster, tmp_path, is_queue
     target.run("restore", tmp_path / "backup", "--path", "/team")
     target.run("rm", "-r", "/team")
     refusal = target.run("restore", tmp_path / "backup", expected_status=int(is_queue_enabled))
+    if not is_queue_enabled:
+        refusal = target.run("garbage", "enable", expected_status=1)
+    assert "in the trash" in refusal.stderr
     assert not target.run_json("garbage", "status")["enabled"]
-    if is_queue_enabled:
-        assert "in the trash" in refusal.stderr
-        return
-    target.run("garbage", "enable", "--delay", 0)
-    target.run("trash", "purge")
-    assert drain_garbage(target, ridgeway.Client(target.config_path), held_count=20) == []
 
 
 def list_file_paths(client):

@@ -9,7 +9,6 @@ from disaster import run_additional_nodes
 from local_cluster import wait_until
 from test_garbage import create_files, drain_garbage
 from test_restore_safety import DELAY_S, create_source, signal_after_first_file
-from test_verified_delivery import start_blocked_import
 
 
 def get_queue_state(cluster):
@@ -32,18 +31,19 @@ def start_restore_of_copies(cluster, client, backup_path, signal_number):
 
 
 @pytest.mark.parametrize("options", [[], ["--merge"]])
-def test_purge_of_the_originals_frees_no_restored_file(create_cluster, tmp_path, options):
+def test_enable_refuses_restored_files_with_trashed_originals(create_cluster, tmp_path, options):
     cluster, client = back_up_without_queue(create_cluster, tmp_path / "backup")
     client.rename("/data", "/renamed")
     client.remove_tree("/renamed")
     cluster.run("restore", tmp_path / "backup", "--path", "/data", *options)
     (tree,) = client.list_trash()
+    refusal = cluster.run("garbage", "enable", expected_status=1).stderr
+    assert f'7:1: "/renamed/1" in the trash (id {tree.id}), "/data/1"' in refusal
+    assert get_queue_state(cluster) == (False, [])
+    cluster.run("trash", "purge", tree.id)
     cluster.run("garbage", "enable")
     assert get_queue_state(cluster) == (True, [])
-    report = cluster.run("admin", "check", expected_status=1).stdout
-    assert f'7:1: "/renamed/1" in the trash (id {tree.id}), "/data/1"' in report
-    cluster.run("trash", "purge", tree.id)
-    assert drain_garbage(cluster, client, held_count=2) == []
+    assert drain_garbage(cluster, client) == []
 
 
 def test_check_reports_two_owners_only_while_the_queue_is_on(create_cluster):
@@ -58,6 +58,8 @@ def test_check_reports_two_owners_only_while_the_queue_is_on(create_cluster):
     assert cluster.run_json("admin", "check", expected_status=1)["shared_locations"] == [
         {"location": "7:1", "owner_count": 2, "paths": ["/first", "/second"]}]
     assert not cluster.run_json("admin", "check", "--skip-locations")["shared_locations"]
+    cluster.run("garbage", "disable")
+    cluster.run("garbage", "enable", expected_status=1)
 
 
 def test_delivery_does_not_start_while_a_node_is_down(create_cluster, tmp_path):
@@ -87,12 +89,12 @@ def test_restore_of_copies_fails_if_the_queue_is_enabled_meanwhile(create_cluste
     finally:
         process.send_signal(signal.SIGCONT)
     assert process.wait() == 1
-    assert get_queue_state(cluster) == (True, [])
+    assert get_queue_state(cluster) == (True, ["shared-locations"])
 
 
 @pytest.mark.parametrize("is_enabled_in_advance", [False, True])
-def test_backup_with_shared_locations_frees_no_restored_file(create_cluster, tmp_path,
-                                                             is_enabled_in_advance):
+def test_backup_with_shared_locations_restores_suspended(create_cluster, tmp_path,
+                                                         is_enabled_in_advance):
     source, client = create_source(create_cluster)
     client.create("/link", locations=[(7, 3)])
     create_files(client, "/removed", [4])
@@ -101,22 +103,25 @@ def test_backup_with_shared_locations_frees_no_restored_file(create_cluster, tmp
     target = create_cluster(node_count=1)
     if is_enabled_in_advance:
         target.run("garbage", "enable", "--delay", DELAY_S)
-    warning = target.run("restore", tmp_path / "backup", "--verify-only").stderr
-    assert '"/link", "/team/data/3"' in warning and '"/team/data/4"' in warning
-    for options in ([], ["--merge"]):
-        target.run("restore", tmp_path / "backup", *options)
+    for options in (["--verify-only"], [], ["--merge"]):
+        warning = target.run("restore", tmp_path / "backup", *options).stderr
+        assert '"/link", "/team/data/3"' in warning and '"/team/data/4"' in warning
     assert target.export_entries().keys() == source.export_entries().keys()
     target.run("garbage", "enable", "--delay", 0)
-    assert get_queue_state(target) == (True, [])
+    assert get_queue_state(target) == (True, ["shared-locations"])
 
     client = ridgeway.Client(target.config_path, timeout=60)
     client.delete("/link")
     client.delete("/team/data/5")
+    assert '"/removed/4" in the trash' in target.run("garbage", "resume", "shared-locations",
+                                                     expected_status=1).stderr
     target.run("trash", "purge")
-    assert drain_garbage(target, client, held_count=2) == [5]
+    assert drain_garbage(target, client) == []
+    target.run("garbage", "resume", "shared-locations")
+    assert drain_garbage(target, client) == [5]
 
 
-def test_restore_completes_after_another_command_has_ended_its_suspension(create_cluster, tmp_path):
+def test_suspension_that_is_ended_during_the_restore_returns(create_cluster, tmp_path):
     source, client = create_source(create_cluster, file_count=100_000)
     create_files(client, "/removed", [4])
     client.remove_tree("/removed")
@@ -131,26 +136,24 @@ def test_restore_completes_after_another_command_has_ended_its_suspension(create
     finally:
         process.send_signal(signal.SIGCONT)
     assert process.wait() == 0
-    assert get_queue_state(target) == (True, [])
-    assert target.export_entries().keys() == source.export_entries().keys()
+    assert get_queue_state(target) == (True, ["shared-locations"])
 
 
 def test_new_shard_inherits_the_suspension(create_cluster, tmp_path):
-    target, client = create_source(create_cluster, node_count=3)
+    source, client = create_source(create_cluster)
+    client.create("/link", locations=[(7, 3)])
+    source.run("backup", tmp_path / "backup")
+    target = create_cluster()
+    target.run("restore", tmp_path / "backup")
     target.run("garbage", "enable", "--delay", 0)
-    with start_blocked_import(target.config_path, tmp_path, "/link,7:100\n") as process:
-        process.kill()
-    _, (reason,) = get_queue_state(target)
     with run_additional_nodes(target, template_node=3, count=1):
         wait_until(lambda: len(target.get_status()["shards"]) == 4, "a new shard")
         target.run("status", "--wait", "--timeout", 120)
         target.run("admin", "migrate", "/team", "--to", 4, "--timeout", 60)
-        client.delete("/team/data/5")
-        wait_until(lambda: any("delivery is suspended: 1, 2, 3, 4" in warning
-                               for warning in target.get_status()["warnings"]),
-                   "a suspension of the new shard")
+        client = ridgeway.Client(target.config_path, timeout=60)
+        client.delete_many(["/team/data/3", "/team/data/5"])
         assert drain_garbage(target, client) == []
-        target.run("garbage", "resume", reason)
+        target.run("garbage", "resume", "shared-locations")
         assert wait_until(lambda: drain_garbage(target, client), "garbage") == [5]
 
 
@@ -161,7 +164,7 @@ def test_merge_resumes_a_copy_of_renamed_files(create_cluster, tmp_path):
     cluster.run(*restore)
     client.delete("/copy/1")
     cluster.run(*restore, "--merge")
-    assert client.lookup("/copy/1").locations == client.lookup("/renamed/1").locations
+    assert '"/copy/1", "/renamed/1"' in cluster.run("garbage", "enable", expected_status=1).stderr
 
 
 def test_killed_restore_of_copies_keeps_a_later_queue_suspended(create_cluster, tmp_path):
@@ -176,13 +179,13 @@ def test_killed_restore_of_copies_keeps_a_later_queue_suspended(create_cluster, 
         process.wait()
     _, (reason,) = get_queue_state(cluster)
     assert f"garbage resume {reason}" in warning
+    assert "share locations" in cluster.run("garbage", "resume", reason, expected_status=1).stderr
     cluster.run("trash", "purge")
     assert drain_garbage(cluster, client) == []
     cluster.run("garbage", "resume", reason)
     live_objects = [entry.locations[0].object for _, entry in client.walk("/") if entry.locations]
     assert live_objects
-    objects = drain_garbage(cluster, client, held_count=len(live_objects))
-    assert sorted(objects + live_objects) == list(range(100_000))
+    assert sorted(drain_garbage(cluster, client) + live_objects) == list(range(100_000))
 
 
 def test_repeated_restore_ends_the_suspension_of_a_killed_one(create_cluster, tmp_path):
@@ -207,5 +210,5 @@ def test_backlog_counts_as_an_owner(create_cluster):
     cluster.run("garbage", "disable")
     assert 'the location 7:1 of "/kept"' in cluster.run("admin", "check", expected_status=1).stdout
     cluster.run("garbage", "enable", "--delay", 0)
-    assert drain_garbage(cluster, client, held_count=1) == [2]
     assert cluster.run_json("admin", "check")["ok"]
+    assert drain_garbage(cluster, client) == [2]

@@ -45,17 +45,18 @@ def test_mirror_cancels_the_queued_locations_of_its_input(cluster, client):
 
 
 @pytest.mark.parametrize("is_trashed", [False, True])
-def test_mirror_fails_for_a_second_owner(cluster, client, is_trashed):
+def test_mirror_suspends_delivery_for_a_second_owner(cluster, client, is_trashed):
     if is_trashed:
         client.remove_tree("/m/d")
     else:
         client.rename("/m/d", "/published")
-    assert "files share locations" in mirror_files(cluster, FILES, expected_status=1).stderr
+    assert "shared-locations" in mirror_files(cluster, FILES, expected_status=1).stderr
     if is_trashed:
         client.purge_trash(client.list_trash()[0].id)
     else:
         mirror_files(cluster, {"/m/other": 99})
-    assert drain_garbage(cluster, client, held_count=len(FILES)) == []
+    assert drain_garbage(cluster, client) == []
+    cluster.run("garbage", "resume", "shared-locations")
     client.create("/marker", locations=[(7, 100)])
     client.delete("/marker")
     assert drain_garbage(cluster, client) == [100]
@@ -66,7 +67,8 @@ def test_failed_mirror_does_not_free_a_sealed_file(cluster, client):
     mirror_files(cluster, {"/m/copy": 1}, expected_status=1)
     cluster.run("import", "-", "--mirror", "/m", "--expected-count", len(FILES),
                 stdin="\n".join(["path", *FILES, ""]).encode())
-    assert drain_garbage(cluster, client, held_count=1) == []
+    cluster.run("garbage", "resume", "shared-locations")
+    assert drain_garbage(cluster, client) == []
 
 
 def test_mirror_needs_the_admin_role(cluster, client, tmp_path):

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "admin/session.h"
 #include "base/coverage.h"
 #include "base/path.h"
 #include "base/trash_path.h"
@@ -104,7 +103,7 @@ CommandRecord ReplacementOperator::RunCommand(Actor& actor, const std::string& c
   CommandRecord command = world_.RunCommand(actor, command_line, nullptr, &cluster_);
   actor.Sleep(100ms);  // The participants of a transaction resolve their intents.
   observer_.PollReplicas();
-  CheckOwners(actor, command_line);
+  CheckOwners(command_line);
   return command;
 }
 
@@ -116,49 +115,16 @@ std::set<ObjectId> ReplacementOperator::ListObjects() const {
   return objects;
 }
 
-void ReplacementOperator::CheckOwners(Actor& actor, const std::string& command_line) {
+void ReplacementOperator::CheckOwners(const std::string& command_line) {
   const auto delivers_garbage = [](const auto& item) {
     const pb::GarbageQueueHeader& queue = item.second.garbage;
     return queue.settings().enabled() && queue.suspensions().empty();
   };
   if (!std::ranges::all_of(observer_.shards(), delivers_garbage)) return;
-  const auto shared_objects = observer_.FindSharedObjects();
-  if (shared_objects.empty()) return;
-  RIDGEWAY_COVER("combination.restored_cluster_has_copies");
-  const std::string& path = shared_objects.begin()->second.front();
-  const std::optional<TrashPath> trash_path = ParseTrashPath(path);
-  for (const std::string& line :
-       {trash_path ? "trash purge " + FormatTrashId(trash_path->id) : "rm " + path,
-        std::string("garbage enable --delay 0")}) {
-    world_.RunCommand(actor, line, nullptr, &cluster_);
+  for (const auto& [object, paths] : observer_.FindSharedObjects()) {
+    world_.Fail("after '{}', a new cluster delivers garbage although object {} has the owners {}",
+                command_line, object, paths);
   }
-  actor.Sleep(500ms);  // The shards queue the locations of a purged tree.
-  const std::vector<Location> locations = DrainGarbage(actor);
-  observer_.PollReplicas();
-  const std::set<ObjectId> owned_objects = ListObjects();
-  for (const Location& location : locations) {
-    if (location.server != kTrackedServer || !owned_objects.contains(location.object)) continue;
-    world_.Fail("after '{}', a new cluster has delivered the object {} of a file", command_line,
-                location.object);
-  }
-}
-
-std::vector<Location> ReplacementOperator::DrainGarbage(Actor& actor) {
-  std::vector<Location> locations;
-  const auto collect = [&](Actor&) {
-    Session session({.config_path = "client.toml", .timeout = 10s});
-    const auto client = session.GetClient();
-    if (!client.ok())
-      return world_.Fail("no client of a new cluster: {}", client.status().ToString());
-    for (Result<GarbageBatch> batch = (*client)->ReadGarbage(100'000);
-         batch.ok() && !batch->locations.empty(); batch = (*client)->ReadGarbage(100'000)) {
-      locations.insert(locations.end(), batch->locations.begin(), batch->locations.end());
-      if (!(*client)->AcknowledgeGarbage(*batch).ok()) return;
-    }
-  };
-  for (const Actor& collector = world_.StartActor(collect, &cluster_); !collector.is_finished();)
-    actor.Sleep(10ms);
-  return locations;
 }
 
 }  // namespace ridgeway::simulation

@@ -18,7 +18,7 @@ struct SourceBackup {
 
 // Runs random commands against a new cluster: whole and partial restores of any backup in any
 // order, removals, renames and changes of the garbage settings. After each, it checks that
-// - if an object has two owners, the removal of one frees no object of a file, and
+// - no object has two owners while the cluster delivers garbage, and
 // - no restore adds a freed object without --accept-freed-data, once the cluster has restored the
 //   last backup and so knows the final garbage settings of its predecessor.
 class ReplacementOperator {
@@ -34,8 +34,7 @@ class ReplacementOperator {
   std::string GenerateChangeCommand();
   CommandRecord RunCommand(Actor& actor, const std::string& command_line);
   std::set<ObjectId> ListObjects() const;
-  void CheckOwners(Actor& actor, const std::string& command_line);
-  std::vector<Location> DrainGarbage(Actor& actor);
+  void CheckOwners(const std::string& command_line);
 
   World& world_;
   Random& random_;
