@@ -87,6 +87,11 @@ struct OpenFile {
     return is_refused && std::ranges::none_of(writers, &Handle::has_changes);
   }
 
+  // A rename fails only while a descriptor that has lost changes is open.
+  void ClearRenameErrorUnlessWriterFailed() {
+    if (std::ranges::all_of(writers, &Status::ok, &Handle::error)) rename_error = Status();
+  }
+
   Draft draft;              // The bytes that the kernel's size and pages stand for.
   bool is_created = false;  // By its first `open`.
   uint32_t handle_count = 0;

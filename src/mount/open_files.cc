@@ -252,9 +252,7 @@ void FileSystem::RemoveHandle(HandleId handle_id) {
   Node& node = *handle.node;
   std::erase(node.file->writers, &handle);
   node.file->reader_count -= handle.mode.can_read;
-  if (std::ranges::all_of(node.file->writers, &Status::ok, &Handle::error)) {
-    node.file->rename_error = Status();
-  }
+  node.file->ClearRenameErrorUnlessWriterFailed();
   if (node.file->is_mapped && std::ranges::none_of(node.file->writers, CanMapForWriting)) {
     node.file->is_mapped = false;
     if (!node.file->unstored_block_indexes.empty()) InvalidatePages(node);

@@ -164,6 +164,7 @@ Async<Status> FileSystem::PublishOrDiscardOrphanedDraft(NodePointer node) {
   const Status status = co_await Publish(node);
   if (!status.ok() && node->file->is_dirty) DiscardDraft(*node, status);
   if (!status.ok() && !is_reported) RecordUnreportedError(*node, status);
+  node->file->ClearRenameErrorUnlessWriterFailed();
   co_return status;
 }
 

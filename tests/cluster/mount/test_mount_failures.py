@@ -101,10 +101,11 @@ def write_in_place(path, data):
     (lambda path: os.utime(path, (1000, 1000)), "file", b"01234"),
     (lambda path: os.truncate(path, 3), "file", b"012"),
     (lambda path: os.rename(path, f"{path}.1"), "file.1", b"01234"),
+    (lambda path: (os.truncate(path, 5), os.rename(path, f"{path}.1")), "file.1", b"01234"),
     (lambda path: write_in_place(path, b"P"), "file", b"P1234"),
     (lambda path: subprocess.run(["truncate", "-s", "3", path], check=True), "file", b"012"),
     (lambda path: subprocess.run(["touch", "-d", "@1000", path], check=True), "file", b"01234"),
-], ids=["utime", "truncate", "rename", "rewrite", "ftruncate", "touch"])
+], ids=["utime", "truncate", "rename", "rollback", "rewrite", "ftruncate", "touch"])
 def test_refused_changes_that_only_a_reader_keeps_stop_no_later_call(
         mount, other_mount, client, directory, request, change, name, expected_bytes):
     path = mount / "file"
