@@ -27,6 +27,16 @@ bool HasOutputFileSize(off_t size_bytes) {
           errors.st_ino != output.st_ino);
 }
 
+// Only the file's owner may do so, and some file systems refuse it. The export is valid anyway.
+void SetOutputFileMtime(timespec mtime) {
+  struct stat output = {};
+  if (fstat(STDOUT_FILENO, &output) != 0 || !S_ISREG(output.st_mode)) return;
+  const timespec times[] = {{.tv_sec = 0, .tv_nsec = UTIME_OMIT}, mtime};
+  if (futimens(STDOUT_FILENO, times) == 0) return;
+  const Status error = MakeFileError("set the modification time of", "/dev/stdout", errno);
+  PrintMessage(fmt::format("warning: {}", error.message()));
+}
+
 constexpr std::string_view kRecordEnd = "}\n";
 
 void AppendLine(std::string_view line, std::string_view record_end, std::string& output) {
@@ -38,6 +48,7 @@ void AppendLine(std::string_view line, std::string_view record_end, std::string&
 }  // namespace
 
 Status ExportWriter::Begin() {
+  clock_gettime(CLOCK_REALTIME, &start_time_);
   has_only_opening_brace_ = HasOutputFileSize(0) && (fcntl(STDOUT_FILENO, F_GETFL) & O_APPEND) == 0;
   if (!has_only_opening_brace_) return Status();
   RIDGEWAY_RETURN_IF_ERROR(WriteOutput("{"));
@@ -82,7 +93,12 @@ Status ExportWriter::Finish(std::string_view root_path, const Status& result) {
       (ftruncate(STDOUT_FILENO, 0) != 0 || std::fseek(stdout, 0, SEEK_SET) != 0)) {
     return MakeFileError("truncate", "/dev/stdout", errno);
   }
-  if (result.ok()) return WriteOutput(unwritten_text_);
+  if (result.ok()) {
+    RIDGEWAY_RETURN_IF_ERROR(WriteOutput(unwritten_text_));
+    RIDGEWAY_RETURN_IF_ERROR(FlushOutput());
+    SetOutputFileMtime(start_time_);
+    return Status();
+  }
   const bool is_root_missing = result.code() == ErrorCode::kNotFound ||
                                result.code() == ErrorCode::kNotDirectory ||
                                result.code() == ErrorCode::kInvalidArgument;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ctime>
 #include <string>
 #include <string_view>
 
@@ -20,7 +21,8 @@ class ExportWriter {
   Status WriteLines(std::string_view lines);
 
   // If `result` is an error, adds a last line with the type kIncompleteExportType, unless there was
-  // no root to export. Returns `result`, or else the error of a write.
+  // no root to export. Returns `result`, or else the error of a write. After a success, a regular
+  // file has the time of Begin as its mtime, which an import compares with the times of releases.
   Status Finish(std::string_view root_path, const Status& result);
 
  private:
@@ -29,6 +31,7 @@ class ExportWriter {
   // The greatest line so far, which ends the output. So equal trees give equal sets of lines, and
   // a directory still precedes its children, whose lines are greater.
   std::string withheld_line_;
+  timespec start_time_ = {};
   bool has_root_ = false;
   bool has_only_opening_brace_ = false;
   std::string unwritten_text_;

@@ -29,9 +29,12 @@ Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
 
 // A line with a version changes only a file that is still as the input describes it.
 bool MayHaveForgottenLocation(const EntryRecord& record, const ImportOptions& options) {
-  if (options.is_recent_input && !(options.has_export_lines && record.mtime_ns)) return false;
+  const bool is_export_line = options.has_export_lines && record.mtime_ns;
+  if (options.is_recent_input && !is_export_line) return false;
+  // An mtime that is later than the export itself is not the time of a write.
+  const bool has_future_mtime = is_export_line && record.mtime_ns > options.input_time_ns;
   return options.forgotten_release_time_ns && !record.locations.empty() && !record.if_version &&
-         record.mtime_ns <= options.forgotten_release_time_ns;
+         (has_future_mtime || record.mtime_ns <= options.forgotten_release_time_ns);
 }
 
 Status MakeForgottenLocationError(const EntryRecord& record, const ImportOptions& options) {
@@ -43,7 +46,7 @@ Status MakeForgottenLocationError(const EntryRecord& record, const ImportOptions
   return MakeArgumentError(
       "{} would get locations that may have been freed: the shards have forgotten earlier "
       "deliveries of the garbage queue, and neither the line's mtime_ns nor the input's "
-      "modification time is later (a pipe has none); {}",
+      "modification time is later (a pipe has none, and a future mtime_ns does not count); {}",
       QuoteText(record.path), remedy);
 }
 

@@ -29,6 +29,7 @@ struct ImportOptions {
 
   // See FindForgottenReleaseTimeNs, ImportSource::is_recent and MayHaveForgottenLocation.
   std::optional<int64_t> forgotten_release_time_ns;
+  int64_t input_time_ns = 0;  // The input's mtime, or for a pipe a time after its last line.
   bool is_recent_input = false;
   bool has_export_lines = false;
 

@@ -1,3 +1,5 @@
+#include <chrono>
+
 #include "admin/output.h"
 #include "base/check.h"
 #include "base/errors.h"
@@ -115,6 +117,8 @@ Result<ImportSummary> ImportIndexedInput(Session& session, const ClientConfig& c
       RIDGEWAY_ASSIGN_OR_RETURN(
           time_ns, FindForgottenReleaseTimeNs(session, source, guard == GuardKind::kReadOnly));
       guarded_options.forgotten_release_time_ns = time_ns;
+      guarded_options.input_time_ns =
+          source.mtime_ns().value_or(std::chrono::system_clock::now().time_since_epoch() / 1ns);
       guarded_options.is_recent_input = source.is_recent();
       guarded_options.has_export_lines = first_pass->HasExportLines();
     }

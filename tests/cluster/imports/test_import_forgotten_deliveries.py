@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import time
 
 import pytest
@@ -9,6 +10,7 @@ import ridgeway
 
 from expected_failure import convert_setup_assertions
 from local_cluster import run_program
+from test_export_to_file import start_export
 from test_garbage import create_files, drain_garbage
 
 REMEMBERED_DELIVERY_COUNT = 32_768
@@ -20,17 +22,20 @@ def format_line(path, object_id, **fields):
 
 @pytest.fixture
 def cluster(create_cluster, tmp_path):
-    """Has exported /freed and /kept, freed the first one's data, and forgotten that."""
+    """Has exported /freed, /future and /kept, freed the first two, and forgotten that."""
     cluster = create_cluster(node_count=1)
     cluster.run("garbage", "enable", "--delay", 0)
     with ridgeway.Client(cluster.config_path, timeout=60) as client:
         for name, object_id in [("freed", 1), ("kept", 2)]:
             create_files(client, f"/{name}", [object_id])
             (tmp_path / f"{name}.jsonl").write_text(cluster.run("export", f"/{name}").stdout)
-        client.delete("/freed/1")
+        client.mkdir("/future")
+        client.create("/future/file", locations=[(7, 99)], mtime_ns=time.time_ns() + 86400 * 10**9)
+        (tmp_path / "future.jsonl").write_text(cluster.run("export", "/future").stdout)
+        client.delete_many(["/freed/1", "/future/file"])
         create_files(client, "/later", range(100, 100 + REMEMBERED_DELIVERY_COUNT))
         client.remove_tree("/later", permanent=True)
-        assert len(drain_garbage(cluster, client)) == REMEMBERED_DELIVERY_COUNT + 1
+        assert len(drain_garbage(cluster, client)) == REMEMBERED_DELIVERY_COUNT + 2
     return cluster
 
 
@@ -85,6 +90,44 @@ def test_import_accepts_a_listing_from_a_pipe_or_a_recent_file(cluster, tmp_path
     assert {path: entry["locations"][0]["object"]
             for path, entry in cluster.export_entries().items() if entry["type"] == "file"} == {
         "/new/csv": 3, "/new/old-time": 4, "/kept/2": 5, "/mirror/a": 6, "/new/listed": 7}
+
+
+def test_import_refuses_an_export_that_was_writing_during_the_release(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    cluster.run("garbage", "enable", "--delay", 0)
+    export_path = tmp_path / "export.jsonl"
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        create_files(client, "/data", range(200_000))
+        with start_export(cluster, "/data", export_path) as process:
+            while process.poll() is None and b"\n" not in export_path.read_bytes():
+                pass
+            process.send_signal(signal.SIGSTOP)
+            try:
+                client.remove_tree("/data", permanent=True)
+                create_files(client, "/later", range(10**6, 10**6 + 2 * REMEMBERED_DELIVERY_COUNT))
+                client.remove_tree("/later", permanent=True)
+                drain_garbage(cluster, client)
+            finally:
+                process.send_signal(signal.SIGCONT)
+    assert process.returncode == 0
+    assert "may have been freed" in cluster.run("import", export_path, expected_status=1).stderr
+    assert all(entry["type"] != "file" for entry in cluster.export_entries().values())
+
+
+def test_import_refuses_an_export_line_with_a_future_mtime(cluster, tmp_path):
+    export_path = tmp_path / "future.jsonl"
+    for result in [cluster.run("import", export_path, expected_status=1),
+                   cluster.run("import", "-", stdin=export_path.read_bytes(), expected_status=1)]:
+        assert "may have been freed" in result.stderr
+
+
+def test_import_accepts_a_piped_export_of_a_file_written_after_the_release(cluster):
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        client.mkdir("/new")
+        client.create("/new/file", locations=[(7, 9)], mtime_ns=time.time_ns())
+    lines = cluster.run("export", "/new").stdout.replace('"object": 9', '"object": 10')
+    cluster.run("import", "-", stdin=lines.replace("/new/file", "/new/other").encode())
+    assert cluster.export_entries()["/new/other"]["locations"] == [{"server": 7, "object": 10}]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy has a new mtime")
