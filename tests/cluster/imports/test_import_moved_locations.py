@@ -5,6 +5,7 @@ import errno
 import pytest
 import ridgeway
 
+from expected_failure import convert_setup_assertions
 from local_cluster import wait_until
 from test_garbage import create_files, drain_garbage
 
@@ -105,6 +106,20 @@ def test_files_exchange_their_locations(cluster, client, tmp_path, file_count, h
     held_count = 0 if has_admin_role or delay_s > 0 else 2 * file_count
     cluster.run("garbage", "enable", "--delay", 0)
     assert drain_garbage(cluster, client, held_count=held_count) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a verification drops only the locations of files that still exist")
+def test_restore_creates_no_file_whose_moved_location_was_freed(cluster, client, tmp_path):
+    with convert_setup_assertions():
+        config_path = cluster.issue_config(tmp_path, "owner", "--write", "/data")
+        update_files(cluster, {"/data/0": 100, "/data/new": 0}, "--config", config_path)
+        cluster.run("backup", tmp_path / "backup")
+        cluster.run("garbage", "disable")
+        client.remove_tree("/data", permanent=True)
+        freed_objects = drain_garbage(cluster, client)
+    cluster.run("restore", tmp_path / "backup", "--path", "/data", expected_status=None)
+    assert set(freed_objects).isdisjoint(get_objects(client).values())
 
 
 def test_each_location_of_a_failed_cycle_has_an_owner(cluster, client):
