@@ -7,7 +7,7 @@ Found by a model as tester.
 **Cause.** Lineages of different incarnations never conflict. The first message of the recovered fork thus ends the conflict that made the node ignore revocations.
 
 **Fix.** A recovery keeps the lineage of the newest map in `former_lineages`, and lineages are compared in each incarnation. A revocation notice carries its sender's lineage, so a node that has never met the fork sees the conflict too.
-It installs no map of that history, and never discards its files for it.
+It never discards its files for that history, and installs its map only once [its own has ended](intact-nodes-keep-an-abandoned-map.md).
 
 The first attempt had stopped at an objection: a fork must still exit when the intact side is recovered, and no node can tell which side it is on. But the two runs differ in what the operator has said.
 

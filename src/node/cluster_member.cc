@@ -386,7 +386,7 @@ void ClusterMember::AdoptRecords(const pb::MapDelta& change) {
 }
 
 void ClusterMember::HandleRevocationNotice(NodeId sender, const pb::RevocationSource& source) {
-  switch (fork_detector_.CheckRevocation(sender, source, identity_.join_token())) {
+  switch (fork_detector_.CheckRevocation(sender, source)) {
     case ForkDetector::Revocation::kValid:
       return ExitAsRevoked();
     case ForkDetector::Revocation::kByOtherHistory:

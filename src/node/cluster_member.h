@@ -106,6 +106,7 @@ class ClusterMember final : private PeerMessenger::Handler {
       runtime_.file_system,
       messenger_,
       copy_.map(),
+      identity_.join_token(),
       {.is_controller_leader =
            [this] { return replicas_.FindLeaderHandler(kControllerGroup) != nullptr; },
        .record_event = [this](pb::Event event) { admin_events_.RecordEvent(std::move(event)); },

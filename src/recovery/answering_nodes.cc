@@ -29,7 +29,8 @@ Result<AnsweringNodes> AnsweringNodes::Discover(ClusterAccess& cluster) {
     return Status(
         ErrorCode::kUnavailable,
         fmt::format("node {} at {} cannot fetch the cluster map from node {} at {}, so "
-                    "its status is out of date; reconnect them, or stop node {}",
+                    "its status is out of date; reconnect them, or stop node {}; but if `status` "
+                    "reports two histories, stop the nodes of the one that you give up",
                     probe.node(), probe.address(), holder.node(), holder.address(), probe.node()));
   };
   RIDGEWAY_RETURN_IF_ERROR(nodes.WaitForEveryNode(kControllerGroup, kMapFetchTimeout, check_map));

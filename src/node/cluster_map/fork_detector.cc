@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/cluster_map/map_adoption.h"
 #include "raft/incarnation.h"
 
 namespace ridgeway {
@@ -97,8 +98,7 @@ bool ForkDetector::CheckCommittedMap(const ClusterMap& committed_map) {
   if (version > map_.version()
           ? MayDescendFrom(committed_map, map_)
           : !ContradictsLineage(map_, version, GetMapTerm(committed_map, version))) {
-    if (std::exchange(committed_lineage_, std::nullopt))
-      conflicts_.erase(messenger_.local_address());
+    ForgetCommittedMap();
     return true;
   }
   committed_lineage_ = GetLineage(committed_map);
@@ -107,6 +107,10 @@ bool ForkDetector::CheckCommittedMap(const ClusterMap& committed_map) {
     if (const std::optional<Address> address = messenger_.FindAddress(voter)) QueryPeer(*address);
   }
   return false;
+}
+
+void ForkDetector::ForgetCommittedMap() {
+  if (std::exchange(committed_lineage_, std::nullopt)) conflicts_.erase(messenger_.local_address());
 }
 
 std::vector<std::string> ForkDetector::ListConflictingAddresses() const {
@@ -158,15 +162,14 @@ pb::RevocationSource ForkDetector::DescribeRevocation(NodeId revoked_node) const
 // No node can tell which history was rolled back, so the other one never makes it discard its
 // files.
 ForkDetector::Revocation ForkDetector::CheckRevocation(NodeId sender,
-                                                       const pb::RevocationSource& source,
-                                                       uint64_t join_token) {
+                                                       const pb::RevocationSource& source) {
   const pb::MapLineage local_lineage = GetLocalLineage();
   const pb::MapLineage& lineage = source.sender().lineage();
   if (AreLineagesInConflict(local_lineage, lineage)) {
     if (const Result<Address> address = Address::Parse(source.sender().address()); address.ok())
       CompareLineage(*address, source.sender());
     const bool names_this_node =
-        source.has_revoked_join_token() && source.revoked_join_token() == join_token;
+        source.has_revoked_join_token() && source.revoked_join_token() == GetJoinToken();
     return names_this_node && GetIncarnation(lineage) > GetIncarnation(local_lineage)
                ? Revocation::kByOtherHistory
                : Revocation::kIgnored;
@@ -175,6 +178,62 @@ ForkDetector::Revocation ForkDetector::CheckRevocation(NodeId sender,
   // The sender no longer answers this node's lineage.
   RecordConflict(*messenger_.FindAddress(sender));
   return Revocation::kIgnored;
+}
+
+bool ForkDetector::MayAdoptMap(const ClusterMap& other_map) const {
+  const pb::MapLineage other_lineage = GetLineage(other_map);
+  if (!AreLineagesInConflict(GetLineage(map_), other_lineage)) return false;
+  return ridgeway::MayAdoptMap(
+      other_map, map_, messenger_.local_node(), GetJoinToken(), [&](NodeId replica) {
+        const pb::LineageMessage* message = FindConflictMessage(replica);
+        return message != nullptr && !AreLineagesInConflict(message->lineage(), other_lineage);
+      });
+}
+
+// The map of a recovered controller needs no request of its own, since its version is higher.
+NodeId ForkDetector::SelectAdoptionSource() const {
+  const pb::GroupRecord* controller = map_.FindGroup(kControllerGroup);
+  if (conflicts_.empty() || controller == nullptr) return kNoNode;
+  const std::vector<NodeId> replicas = GetReplicaNodes(*controller);
+  // This node has led the other history, so it has no conflict with the nodes that have that map.
+  if (committed_lineage_ && !callbacks_.is_controller_leader()) {
+    const NodeId replica = replicas[loop_.GenerateRandom() % replicas.size()];
+    return replica == messenger_.local_node() ? kNoNode : replica;
+  }
+  const auto has_new_node_at_address = [this](NodeId replica) {
+    const pb::LineageMessage* message = FindConflictMessage(replica);
+    return message != nullptr && message->node() != kNoNode &&
+           (message->node() != replica || LacksNode(map_, replica, message->join_token()));
+  };
+  if (!LacksNode(map_, messenger_.local_node(), GetJoinToken()) &&
+      std::ranges::none_of(replicas, has_new_node_at_address)) {
+    return kNoNode;
+  }
+  const Conflict& conflict =
+      std::next(conflicts_.begin(), loop_.GenerateRandom() % conflicts_.size())->second;
+  return conflict.message ? conflict.message->node() : kNoNode;
+}
+
+const pb::LineageMessage* ForkDetector::FindConflictMessage(NodeId node) const {
+  if (!IsConflictingNode(node)) return nullptr;
+  const auto& message = conflicts_.at(*messenger_.FindAddress(node)).message;
+  return message ? &*message : nullptr;
+}
+
+// An empty node at the address of a replica answers no other message for that replica.
+void ForkDetector::QueryControllerReplicas() {
+  const pb::GroupRecord* controller = map_.FindGroup(kControllerGroup);
+  if (controller == nullptr) return;
+  for (const NodeId replica : GetReplicaNodes(*controller)) {
+    const std::optional<Address> address = messenger_.FindAddress(replica);
+    if (address && !conflicts_.contains(*address)) SendLineage(*address, /*is_reply=*/false);
+  }
+}
+
+// A node that joined below feature version 6 has its token only in the map.
+uint64_t ForkDetector::GetJoinToken() const {
+  const pb::NodeRecord* record = map_.FindNode(messenger_.local_node());
+  return join_token_ == 0 && record != nullptr ? record->join_token() : join_token_;
 }
 
 pb::MapLineage ForkDetector::GetLocalLineage() const {
@@ -324,7 +383,10 @@ void ForkDetector::StartRound() {
   ExpireConflicts();
   ExchangeLogConflicts();
   StoreConflicts();
-  if (!conflicts_.empty()) callbacks_.reset_controller_leader();
+  if (!conflicts_.empty()) {
+    callbacks_.reset_controller_leader();
+    QueryControllerReplicas();
+  }
   for (auto& [address, conflict] : conflicts_) {
     SendLineage(address, /*is_reply=*/false);
     if (!callbacks_.is_controller_leader()) {

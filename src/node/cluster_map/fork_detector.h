@@ -32,10 +32,11 @@ class ForkDetector {
   };
 
   ForkDetector(EventLoop& loop, FileSystem& file_system, PeerMessenger& messenger,
-               const ClusterMap& map, Callbacks callbacks)
+               const ClusterMap& map, uint64_t join_token, Callbacks callbacks)
       : loop_(loop),
         messenger_(messenger),
         map_(map),
+        join_token_(join_token),
         callbacks_(std::move(callbacks)),
         file_(loop, file_system) {}
 
@@ -53,6 +54,7 @@ class ForkDetector {
   // On the controller's leader. Returns false if `committed_map` and the node's copy are from
   // different histories. The node then counts as part of the first.
   bool CheckCommittedMap(const ClusterMap& committed_map);
+  void ForgetCommittedMap();  // The node's copy now agrees with it.
 
   // A conflict lasts until a node at its address agrees. Once that has ended one, or the map has
   // removed a conflicting peer, the operator has chosen this history. Each present conflict then
@@ -77,9 +79,14 @@ class ForkDetector {
 
   pb::RevocationSource DescribeRevocation(NodeId revoked_node) const;
 
-  // For a revocation notice of `sender`. `join_token` is that of this node.
-  Revocation CheckRevocation(NodeId sender, const pb::RevocationSource& source,
-                             uint64_t join_token);
+  // For a revocation notice of `sender`.
+  Revocation CheckRevocation(NodeId sender, const pb::RevocationSource& source);
+
+  // For a map of another history. See map_adoption.h.
+  bool MayAdoptMap(const ClusterMap& other_map) const;
+
+  // Returns a peer if MayAdoptMap may hold for its map, and otherwise kNoNode.
+  NodeId SelectAdoptionSource() const;
 
  private:
   struct Conflict {
@@ -91,6 +98,10 @@ class ForkDetector {
     NodeId last_informed_member = kNoNode;
   };
 
+  // Returns the last message from the address of `node`, if that has confirmed a conflict.
+  const pb::LineageMessage* FindConflictMessage(NodeId node) const;
+  void QueryControllerReplicas();
+  uint64_t GetJoinToken() const;
   pb::MapLineage GetLocalLineage() const;
   pb::LineageMessage CreateMessage() const;
   void CompareLineage(const Address& address, pb::LineageMessage message);
@@ -110,6 +121,7 @@ class ForkDetector {
   EventLoop& loop_;
   PeerMessenger& messenger_;
   const ClusterMap& map_;
+  const uint64_t join_token_;
   const Callbacks callbacks_;
   ConflictFile file_;
   std::optional<pb::MapLineage> committed_lineage_;  // While CheckCommittedMap fails.

@@ -1,5 +1,7 @@
 #include "node/cluster_map/map_relay.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 
@@ -56,13 +58,21 @@ MapRelay::MapRelay(EventLoop& loop, PeerMessenger& messenger, MapCopy& copy, See
       transfer_(loop, messenger, copy.map()),
       expectation_timer_(loop),
       announcement_timer_(loop) {
+  RunPeriodicTasks();
+}
+
+void MapRelay::RunPeriodicTasks() {
+  announcement_timer_.Start(kAnnouncementInterval, [this] {
+    if (const NodeId source = fork_detector_.SelectAdoptionSource(); source != kNoNode)
+      transfer_.RequestOtherHistory(source);
+    RunPeriodicTasks();
+  });
   AnnounceToAbsentNodes();
 }
 
 // All nodes that a returning node knows may have been replaced. It would then never find the
 // cluster, and would report every shard as lost.
 void MapRelay::AnnounceToAbsentNodes() {
-  announcement_timer_.Start(kAnnouncementInterval, [this] { AnnounceToAbsentNodes(); });
   const pb::GroupRecord* controller = copy_.map().FindGroup(kControllerGroup);
   if (controller == nullptr || controller->observed().leader() != messenger_.local_node()) return;
   const std::vector<std::string> addresses = ListAbsentAddresses(copy_.map(), seeds_);
@@ -73,7 +83,10 @@ void MapRelay::AnnounceToAbsentNodes() {
 }
 
 void MapRelay::Publish(const ClusterMap& committed_map, const pb::MapDelta* delta) {
-  if (!fork_detector_.CheckCommittedMap(committed_map)) return;
+  if (!fork_detector_.CheckCommittedMap(committed_map)) {
+    if (!fork_detector_.MayAdoptMap(committed_map)) return;
+    AdoptMap(committed_map);
+  }
   const uint64_t previous_version = GetVersion();
   if (delta != nullptr && delta->version() == previous_version + 1) {
     ApplyDelta(*delta);
@@ -139,7 +152,9 @@ void MapRelay::HandleFetch(NodeId sender, const pb::MapFetch& fetch) {
 void MapRelay::HandleSnapshotPart(NodeId sender, const pb::MapSnapshotPart& part) {
   std::optional<ClusterMap> snapshot = transfer_.HandlePart(sender, part);
   if (!snapshot) return;
-  if (!MayDescendFrom(*snapshot, copy_.map())) return QueryLineage(sender);
+  if (fork_detector_.MayAdoptMap(*snapshot)) return AdoptMap(*std::move(snapshot));
+  if (snapshot->version() <= GetVersion() || !MayDescendFrom(*snapshot, copy_.map()))
+    return QueryLineage(sender);
   const uint64_t previous_version = GetVersion();
   InstallSnapshot(*std::move(snapshot));
   Forward(previous_version, messenger_.local_node());
@@ -234,6 +249,15 @@ void MapRelay::InstallSnapshot(ClusterMap snapshot) {
   history_.clear();
   history_bytes_ = 0;
   on_changed_(copy_.map().CreateSnapshotWithoutRoutes(), true);
+}
+
+void MapRelay::AdoptMap(ClusterMap other_map) {
+  spdlog::warn(
+      "event=map_adopted version={} former_version={} message=[the history of the former "
+      "cluster map has ended]",
+      other_map.version(), GetVersion());
+  InstallSnapshot(std::move(other_map));
+  fork_detector_.ForgetCommittedMap();
 }
 
 void MapRelay::Forward(uint64_t previous_version, NodeId parent) {

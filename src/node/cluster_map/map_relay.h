@@ -14,7 +14,8 @@ namespace ridgeway {
 
 // Keeps the node's copy of the map current. Deltas are pushed down the relay tree. A node that
 // finds a gap fetches from the sender, and one whose parent has failed learns of the gap from the
-// reply to its next report. Nothing from another history of the map is applied.
+// reply to its next report. Nothing from another history of the map is applied until the local
+// one has ended; see map_adoption.h.
 class MapRelay {
  public:
   // Called after the copy has changed, with the delta, or with the snapshot without its routes.
@@ -57,9 +58,11 @@ class MapRelay {
   pb::NodeMessage CreateUpdate(uint64_t receiver_version, size_t max_delta_count) const;
   void FetchExpectedVersion(NodeId holder);
   void FetchFromRandomNode(NodeId excluded_node);
+  void RunPeriodicTasks();
   void AnnounceToAbsentNodes();
   void ApplyDelta(const pb::MapDelta& delta);
   void InstallSnapshot(ClusterMap snapshot);
+  void AdoptMap(ClusterMap other_map);
   void Forward(uint64_t previous_version, NodeId parent);
 
   EventLoop& loop_;

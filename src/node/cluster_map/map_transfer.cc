@@ -24,10 +24,27 @@ void MapTransfer::SendPart(NodeId requester, const pb::MapFetch& fetch) {
   upload_timer_.Start(kIdleTimeout, [this] { upload_.reset(); });
 }
 
+void MapTransfer::RequestOtherHistory(NodeId source) {
+  if (download_) return;
+  other_history_source_ = source;
+  messenger_.SendNodeMessage(source, CreateRequest(source));
+}
+
+pb::NodeMessage MapTransfer::CreateRequest(NodeId source) const {
+  pb::NodeMessage request;
+  pb::MapFetch& fetch = *request.mutable_map_fetch();
+  if (source == other_history_source_) {
+    fetch.set_term(UINT64_MAX);  // It contradicts no lineage, and no delta builds on it.
+  } else {
+    fetch.set_version(map_.version());
+  }
+  return request;
+}
+
 std::optional<ClusterMap> MapTransfer::HandlePart(NodeId sender,
                                                   const pb::MapSnapshotPart& message) {
   const uint64_t version = message.delta().version();
-  if (version <= map_.version()) return std::nullopt;
+  if (version <= map_.version() && sender != other_history_source_) return std::nullopt;
   if (!download_ && message.route_offset() == 0) download_ = Download{sender, version};
   if (!download_ || download_->sender != sender || download_->version != version ||
       download_->route_offset != message.route_offset()) {
@@ -35,10 +52,12 @@ std::optional<ClusterMap> MapTransfer::HandlePart(NodeId sender,
   }
   download_->map.ApplyDelta(message.delta());
   download_->route_offset = message.next_route_offset();
-  if (download_->route_offset == 0) return std::move(std::exchange(download_, std::nullopt)->map);
+  if (download_->route_offset == 0) {
+    if (sender == other_history_source_) other_history_source_ = kNoNode;
+    return std::move(std::exchange(download_, std::nullopt)->map);
+  }
   RIDGEWAY_COVER("map.snapshot_continued");
-  pb::NodeMessage request;
-  request.mutable_map_fetch()->set_version(map_.version());
+  pb::NodeMessage request = CreateRequest(sender);
   request.mutable_map_fetch()->set_snapshot_version(version);
   request.mutable_map_fetch()->set_snapshot_offset(download_->route_offset);
   messenger_.SendNodeMessage(sender, request);

@@ -18,6 +18,9 @@ class MapTransfer {
   // requester's map. Requires that the local map is newer.
   void SendPart(NodeId requester, const pb::MapFetch& fetch);
 
+  // Requests the snapshot of `source`, whatever its history and version are.
+  void RequestOtherHistory(NodeId source);
+
   // Requests the next part, or returns the snapshot after its last part.
   std::optional<ClusterMap> HandlePart(NodeId sender, const pb::MapSnapshotPart& message);
 
@@ -29,11 +32,14 @@ class MapTransfer {
     ClusterMap map;
   };
 
+  pb::NodeMessage CreateRequest(NodeId source) const;
+
   PeerMessenger& messenger_;
   const ClusterMap& map_;
   // Each is dropped when its timer expires. All requesters share `upload_`.
   std::optional<ClusterMap> upload_;
   std::optional<Download> download_;
+  NodeId other_history_source_ = kNoNode;  // Until its snapshot has arrived.
   Timer upload_timer_;
   Timer download_timer_;
 };

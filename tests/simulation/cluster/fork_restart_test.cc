@@ -473,7 +473,11 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ForkRestartTest, GetTestSeeds());
 // The first voters of one group of nine nodes are replaced, and return with their earlier disks.
 class ReplacedVotersForkTest : public ClusterFixture {
  protected:
-  void SetUp() override { StartCluster({.node_count = 9}); }
+  void SetUp() override {
+    StartCluster({.node_count = 9, .configure_node = [this](size_t, NodeOptions& options) {
+                    if (!seeds_.empty()) options.resolve_seeds = [seeds = seeds_] { return seeds; };
+                  }});
+  }
 
   void ReplaceVoters(const pb::GroupStatus& group) {
     for (const NodeId node : group.replicas())
@@ -485,7 +489,8 @@ class ReplacedVotersForkTest : public ClusterFixture {
     }
   }
 
-  void StartFork(Duration clock_offset = {}) {
+  // The stopped node at `absent_index` starts on the side of the fork.
+  void StartFork(Duration clock_offset = {}, std::optional<size_t> absent_index = {}) {
     std::vector<Address> fork_addresses;
     std::vector<Address> intact_addresses = cluster_->GetAddresses();
     for (const auto& [index, image] : images_) {
@@ -494,11 +499,45 @@ class ReplacedVotersForkTest : public ClusterFixture {
       machine.GetDisk().RollBack(image);
       machine.JumpWallClock(clock_offset);
     }
+    if (absent_index) {
+      const Address address = cluster_->GetMachine(*absent_index).GetAddress();
+      std::erase(intact_addresses, fork_addresses.emplace_back(address));
+    }
     simulator_.GetNetwork().Partition(fork_addresses, intact_addresses);
+    if (absent_index) cluster_->StartNode(*absent_index);
     for (const auto& [index, image] : images_) cluster_->StartNode(index);
     simulator_.RunFor(5s);
     simulator_.GetNetwork().Heal();
     simulator_.RunFor(10s);
+  }
+
+  // Names `lost_nodes` and the other voters of the fork as lost, and stops them.
+  void RecoverControllerOfFork(std::vector<NodeId> lost_nodes) {
+    const size_t survivor_index = images_.begin()->first;
+    for (const auto& [index, image] : images_) {
+      if (index != survivor_index) lost_nodes.push_back(GetId(index));
+    }
+    pb::ControlRequest request;
+    request.mutable_reform_group()->set_group(kControllerGroup);
+    request.mutable_reform_group()->set_node(GetId(survivor_index));
+    request.mutable_reform_group()->set_incarnation(1);
+    for (const NodeId node : lost_nodes) {
+      request.mutable_reform_group()->add_lost_nodes(node);
+      cluster_->GetMachine(GetIndex(node)).Kill();
+    }
+    simulator_.RunFor(4s);
+    ASSERT_TRUE(cluster_->ControlAt(survivor_index, request).ok());
+    simulator_.RunFor(30s);
+  }
+
+  int CountIntactNodesWithRecoveredMap() {
+    int node_count = 0;
+    for (size_t index = 0; index < cluster_->GetNodeCount(); ++index) {
+      const ClusterMember* member = cluster_->FindMember(index);
+      if (member == nullptr || images_.contains(index)) continue;
+      if (member->map_copy().map().GetControllerRecoveryTimeSeconds() != 0) ++node_count;
+    }
+    return node_count;
   }
 
   // Returns the shard that shares the fewest nodes with the controller.
@@ -541,6 +580,7 @@ class ReplacedVotersForkTest : public ClusterFixture {
   }
 
   std::map<size_t, DiskImage> images_;
+  std::vector<Address> seeds_;  // If not empty, those of each node that starts.
 };
 
 TEST_P(ReplacedVotersForkTest, RevocationByTheControllerOfTheForkStopsNoIntactNode) {
@@ -555,6 +595,52 @@ TEST_P(ReplacedVotersForkTest, RevocationByTheControllerOfTheForkStopsNoIntactNo
   ASSERT_TRUE(cluster_->ControlAt(fork_index, request).ok());
   simulator_.RunFor(10s);
   EXPECT_THAT(cluster_->GetFatalErrors(), testing::IsEmpty());
+}
+
+// The recovered map lists the intact nodes as members, and has the higher version.
+TEST_P(ReplacedVotersForkTest, NoIntactNodeAdoptsTheMapOfARecoveredFork) {
+  ReplaceVoters(GetStatus().controller());
+  StartFork();
+  RecoverControllerOfFork({});
+  EXPECT_EQ(CountIntactNodesWithRecoveredMap(), 0);
+}
+
+// An expected failure, for the known issues in README.md.
+TEST_P(ReplacedVotersForkTest, KnownIssueNoNodeFollowsAForkThatNamesTheIntactControllerAsLost) {
+  ReplaceVoters(GetStatus().controller());
+  const pb::GroupStatus controller = GetStatus().controller();
+  StartFork();
+  RecoverControllerOfFork({controller.replicas().begin(), controller.replicas().end()});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountIntactNodesWithRecoveredMap(), 0), "CountIntactNodes");
+}
+
+TEST_P(ReplacedVotersForkTest, NodeThatHasFetchedTheMapOfTheForkReturnsOnceItsVotersAreEmpty) {
+  const pb::GroupStatus controller = GetStatus().controller();
+  size_t absent_index = 0;
+  while (std::ranges::count(controller.replicas(), GetId(absent_index)) > 0) ++absent_index;
+  const NodeId absent_id = GetId(absent_index);
+  cluster_->GetMachine(absent_index).Kill();
+  simulator_.RunFor(30s);
+  ReplaceVoters(controller);
+  StartFork(/*clock_offset=*/0s, absent_index);
+  const auto get_lineage = [this](size_t index) {
+    return GetLineage(cluster_->FindMember(index)->map_copy().map());
+  };
+  ASSERT_FALSE(
+      AreLineagesInConflict(get_lineage(absent_index), get_lineage(images_.begin()->first)));
+  for (const auto& [index, image] : images_) {
+    cluster_->GetMachine(index).Kill();
+    cluster_->GetMachine(index).GetDisk().Erase();
+  }
+  simulator_.RunFor(2s);
+  seeds_ = cluster_->GetAddresses();
+  for (const auto& [index, image] : images_) cluster_->StartNode(index);
+  simulator_.RunFor(60s);
+  ASSERT_TRUE(cluster_->WaitUntilSettled()) << GetStatus().DebugString();
+  EXPECT_THAT(GetStatus().warnings(), Not(Contains(HasSubstr("conflict"))));
+  EXPECT_EQ(GetId(absent_index), absent_id);
+  ReplaceClient();
+  ExpectFilledDirectory("/data");
 }
 
 TEST_P(ReplacedVotersForkTest, StatusDoesNotCountTheLeaderOfAForkWithALaterTerm) {

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "controller/cluster_map.h"
+
+// A node's map is only a copy, and its shards can be intact although the copy is from a history
+// that the operator has given up. It then adopts the map of the history that remains.
+namespace ridgeway {
+
+// True if `map` has no record of `node`, or has issued that id to a node with another join token.
+bool LacksNode(const ClusterMap& map, NodeId node, uint64_t join_token);
+
+// True if `other_map`, which is from another history than `map`, has the local node as a member,
+// and the controller of `map` cannot continue. `has_other_map` is true if the node at the address
+// of a replica has answered with a lineage that agrees with `other_map`.
+bool MayAdoptMap(const ClusterMap& other_map, const ClusterMap& map, NodeId local_node,
+                 uint64_t join_token, absl::FunctionRef<bool(NodeId replica)> has_other_map);
+
+}  // namespace ridgeway
