@@ -5,16 +5,15 @@ deleted before the import reached the old file. No collector ever got the locati
 
 **Cause.** The verification dropped the entry in favor of the old file, which then lost the location through `kept_locations`, and so queued nothing.
 
-**First fix.** If an entry from the time of the import has been due at a verification, the import ends by looking up the new owners of its moved locations, and queues those that they lack through a
+**Partial fix.** If an entry from the time of the import has been due at a verification, the import ends by looking up the new owners of its moved locations, and queues those that they lack through a
 temporary file. That left the leak of a killed import, and of a credential that cannot write the common directory of the input.
 
-**Fix.** The leak needs a whole delay between the new owner's delete and the old owner's update. So the import sends `kept_locations` only for half a delay, less 30 s for a write in flight.
-Later, and so always at a delay of up to a minute, the old owner queues the location, and the verification drops it. That is safe, since the new owner has got it first.
-A repeated `--update` accepts a queued location that one of its files has. The final step remains for a delay that is lowered during the import.
+**A second fix was undone.** The leak needs a whole delay between the new owner's delete and the old owner's update. So the import sent `kept_locations` only for half a delay, less 30 s for a write in flight.
+Later, and so always at a delay of up to a minute, the old owner queued the location, and the verification dropped it. We took that for safe, since the new owner had got it first.
+But it left a queue entry for a live file. A model as tester found that valid imports then failed, which we fixed. Then a removal of that file with the queue off got its data freed,
+and the `restore` of a backup that had it did not notice. That loss is worse than the leak. `test_restore_creates_no_file_whose_moved_location_was_freed` failed with that fix, and passes without it.
 
-**Cost.** `admin check` reports such a location until the verification after its delay.
-
-**Still open.** The object leaks if the delay is lowered during the import, the new owner is deleted, and the import is killed. Any other program that passes `kept_locations` for a deleted owner leaks it too.
+**Still open.** The object leaks if the new owner is deleted, a whole delay passes, and the import is killed after it has updated the old owner. Any other program that passes `kept_locations` for a deleted owner leaks it too.
 
 | Alternative | Why not |
 | --- | --- |
@@ -23,4 +22,4 @@ A repeated `--update` accepts a queued location that one of its files has. The f
 | Kept locations become candidates | They would need a sweep, and as holders they would double the delay of the new owner's delete |
 | Read the status before each batch, and fence the batch by the verification's id | Another shard may begin the same verification later, so the race stays |
 
-**Tests.** `test_killed_update_leaks_no_moved_location` and `test_moved_location_is_delivered_once_its_new_owner_is_gone`. `KeptLocationWhoseNewOwnerIsGoneDoesNotLeak` shows the open part, as an expected failure.
+**Tests.** `test_moved_location_is_delivered_once_its_new_owner_is_gone`. The expected failures `test_killed_update_leaks_no_moved_location` and `KeptLocationWhoseNewOwnerIsGoneDoesNotLeak` show the open part.

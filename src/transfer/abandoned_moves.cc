@@ -9,17 +9,12 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
-#include "namespace/garbage_queue.h"
-#include "protocol/garbage_messages.h"
 #include "protocol/location_digest.h"
 #include "transfer/deferred_updates.h"
 #include "transfer/owner_check.h"
 
 namespace ridgeway {
 namespace {
-
-// For a write that is in flight at the keep deadline.
-constexpr Duration kWriteMargin = 30s;
 
 using LocationsByDigest = absl::flat_hash_map<uint64_t, Location>;
 
@@ -31,18 +26,26 @@ bool MayHaveDroppedEntries(const GarbageReplies& starts, const GarbageReplies& q
   });
 }
 
-Status EraseOwnedLocations(Client& client, const ImportSource& source, const InputIndex& input,
+// After a failed import, the temporary owners in `directory` remain.
+Status EraseOwnedLocations(Client& client, const ImportSource& source, const std::string& directory,
                            LocationsByDigest& locations) {
-  const auto has_location = [&](std::span<const Location> items) {
-    return std::ranges::any_of(items, [&](const Location& item) {
-      return locations.contains(ComputeLocationDigest(item));
-    });
+  const auto find_location = [&](std::span<const Location> items) -> std::optional<Location> {
+    for (const Location& item : items) {
+      if (locations.contains(ComputeLocationDigest(item))) return item;
+    }
+    return std::nullopt;
   };
   const auto erase_locations = [&](const std::string&, const Entry& file) {
     for (const Location& item : file.locations) locations.erase(ComputeLocationDigest(item));
     return Status();
   };
-  return VisitImportedAndTemporaryFiles(client, source, input, has_location, erase_locations);
+  RIDGEWAY_RETURN_IF_ERROR(VisitImportedFiles(client, source, find_location, erase_locations));
+  if (!client.Lookup(directory).ok()) return {};
+  for (const std::unique_ptr<Scan> scan = client.List(directory);;) {
+    RIDGEWAY_ASSIGN_OR_RETURN(page, scan->ReadPage());
+    if (page.empty()) return {};
+    for (const auto& [name, file] : page) RIDGEWAY_RETURN_IF_ERROR(erase_locations(name, file));
+  }
 }
 
 // Only a file's delete queues locations.
@@ -64,16 +67,6 @@ Status QueueLocations(Client& client, const std::string& directory,
 
 }  // namespace
 
-TimePoint ComputeKeepDeadline(const GarbageReplies& queues) {
-  uint64_t delay_s = kMaxGarbageDelaySeconds;
-  for (const pb::GarbageReply& queue : queues) {
-    // Such a shard would deliver a queued location although its new owner has it.
-    if (queue.feature_version() < kVerifiedGarbageFeatureVersion) return TimePoint::max();
-    if (queue.has_partitions()) delay_s = std::min(delay_s, queue.header().settings().delay_s());
-  }
-  return GetEnvironment().Now() + std::chrono::seconds(delay_s / 2) - kWriteMargin;
-}
-
 Status ReleaseAbandonedLocations(Session& session, const ImportSource& source,
                                  const LocationStates& states, const GarbageReplies& starts) {
   const auto& input_locations = states.input().locations();
@@ -87,7 +80,7 @@ Status ReleaseAbandonedLocations(Session& session, const ImportSource& source,
   }
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.OpenLongPathClient());
   const std::string directory = GetTemporaryOwnerDirectory(states.input());
-  RIDGEWAY_RETURN_IF_ERROR(EraseOwnedLocations(*client, source, states.input(), abandoned));
+  RIDGEWAY_RETURN_IF_ERROR(EraseOwnedLocations(*client, source, directory, abandoned));
   if (abandoned.empty()) return {};
   // A running verification may still drop a queued entry.
   const auto ignore = [](uint64_t) {};

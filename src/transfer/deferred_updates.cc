@@ -121,14 +121,15 @@ Status CreateTemporaryOwners(Client& client, const std::string& directory,
 
 // Requires that every line of the input is imported.
 Status RemoveTemporaryOwners(Client& client, const std::string& directory, LocationStates& states) {
+  const InputIndex& input = states.input();
   for (const std::unique_ptr<Scan> scan = client.List(directory);;) {
     RIDGEWAY_ASSIGN_OR_RETURN(page, scan->ReadPage());
     if (page.empty()) return client.Rmdir(directory);
     const auto remove = [&](AsyncClient& async_client, size_t index, StatusCallback done) {
       const auto& [name, entry] = page[index];
+      states.MarkMoved(entry.locations);
       async_client.Delete(
-          JoinPath(directory, name),
-          {.kept_locations = states.SelectKeptLocations(entry.locations)},
+          JoinPath(directory, name), {.kept_locations = input.FindLocations(entry.locations)},
           [done = std::move(done)](const Result<Entry>& deleted) { done(deleted.status()); });
     };
     RIDGEWAY_RETURN_IF_ERROR(RunConcurrentCalls(client, page.size(), remove));

@@ -151,8 +151,9 @@ UpdateOptions PlanUpdate(const EntryRecord& record, const Entry& entry,
   if (!record.keeps_size) update.size = record.size;
   if (!record.keeps_locations) {
     update.locations = record.locations;
-    update.kept_locations = options.locations->SelectKeptLocations(
+    update.kept_locations = options.locations->input().FindLocations(
         SubtractLocations(entry.locations, record.locations));
+    options.locations->MarkMoved(update.kept_locations);
   }
   const bool is_exact = RemovesAbsentAttributes(record, options);
   if (!HasAttributesOf(entry, record, is_exact)) {

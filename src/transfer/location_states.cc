@@ -1,6 +1,5 @@
 #include "transfer/location_states.h"
 
-#include "admin/environment.h"
 #include "base/errors.h"
 
 namespace ridgeway {
@@ -8,7 +7,6 @@ namespace {
 
 constexpr uint8_t kWrittenFlag = 0x80;
 constexpr uint8_t kMovedFlag = 0x40;
-constexpr uint8_t kRequeuedFlag = 0x20;
 
 constexpr std::pair<LocationHazard, std::string_view> kHazardDescriptions[] = {
     {LocationHazard::kDelivered,
@@ -35,20 +33,10 @@ bool LocationStates::IsWritten(const Location& location) const {
   return (GetFlags(location) & kWrittenFlag) != 0;
 }
 
-std::vector<Location> LocationStates::SelectKeptLocations(std::span<const Location> locations) {
-  std::vector<Location> kept;
+void LocationStates::MarkMoved(std::span<const Location> locations) {
   for (const Location& location : locations) {
-    const std::optional<size_t> index = input_.FindLocationIndex(location);
-    if (!index) continue;
-    const bool is_kept = GetEnvironment().Now() < keep_deadline_;
-    flags_[*index] |= is_kept ? kMovedFlag : kRequeuedFlag;
-    if (is_kept) kept.push_back(location);
+    if (const auto index = input_.FindLocationIndex(location)) flags_[*index] |= kMovedFlag;
   }
-  return kept;
-}
-
-bool LocationStates::IsRequeued(const Location& location) const {
-  return (GetFlags(location) & kRequeuedFlag) != 0;
 }
 
 bool LocationStates::IsMoved(const Location& location) const {

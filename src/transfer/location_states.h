@@ -5,7 +5,6 @@
 #include <span>
 #include <vector>
 
-#include "base/time.h"
 #include "transfer/input_index.h"
 
 namespace ridgeway {
@@ -26,14 +25,9 @@ class LocationStates {
   void MarkWritten(std::span<const Location> locations);
   bool IsWritten(const Location& location) const;
 
-  // Called before the writes. From `deadline` on, SelectKeptLocations returns nothing.
-  void SetKeepDeadline(TimePoint deadline) { keep_deadline_ = deadline; }
-
-  // Returns the `kept_locations` of a write that takes `locations` from a file. Those of the input
-  // then count as moved, or after the keep deadline as requeued, which a verification drops.
-  std::vector<Location> SelectKeptLocations(std::span<const Location> locations);
+  // Notes that a file may lose `locations` as kept ones, which enter no queue.
+  void MarkMoved(std::span<const Location> locations);
   bool IsMoved(const Location& location) const;
-  bool IsRequeued(const Location& location) const;
 
   // Returns true if a file can lose `location` without the loss of data that the input needs. A bad
   // line may have any location.
@@ -50,7 +44,6 @@ class LocationStates {
   uint8_t GetFlags(const Location& location) const;
 
   const InputIndex& input_;
-  TimePoint keep_deadline_ = TimePoint::max();
   std::vector<std::atomic<uint8_t>> flags_;  // By InputIndex::FindLocationIndex.
 };
 

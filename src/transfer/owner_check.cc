@@ -7,7 +7,6 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
-#include "transfer/deferred_updates.h"
 
 namespace ridgeway {
 namespace {
@@ -30,7 +29,7 @@ Status VisitFiles(Client& client, const std::vector<std::string>& paths,
 
 }  // namespace
 
-Status VisitImportedFiles(Client& client, const ImportSource& source, RecordSelector select,
+Status VisitImportedFiles(Client& client, const ImportSource& source, LocationFinder find_location,
                           ImportedFileVisitor visit) {
   RIDGEWAY_ASSIGN_OR_RETURN(records, source.Reopen());
   std::vector<std::string> paths;
@@ -38,23 +37,9 @@ Status VisitImportedFiles(Client& client, const ImportSource& source, RecordSele
     const Result<std::optional<EntryRecord>> record = records->ReadRecord();
     if (!record.ok()) continue;  // The import has reported it.
     if (!*record) return VisitFiles(client, paths, visit);
-    if (select((*record)->locations)) paths.push_back((*record)->path);
+    if (find_location((*record)->locations)) paths.push_back((*record)->path);
     if (paths.size() < kLookupBatchSize) continue;
     RIDGEWAY_RETURN_IF_ERROR(VisitFiles(client, std::exchange(paths, {}), visit));
-  }
-}
-
-Status VisitImportedAndTemporaryFiles(Client& client, const ImportSource& source,
-                                      const InputIndex& input, RecordSelector select,
-                                      ImportedFileVisitor visit) {
-  RIDGEWAY_RETURN_IF_ERROR(VisitImportedFiles(client, source, select, visit));
-  const std::string directory = GetTemporaryOwnerDirectory(input);
-  if (!client.Lookup(directory).ok()) return {};
-  for (const std::unique_ptr<Scan> scan = client.List(directory);;) {
-    RIDGEWAY_ASSIGN_OR_RETURN(page, scan->ReadPage());
-    if (page.empty()) return {};
-    for (const auto& [name, file] : page)
-      RIDGEWAY_RETURN_IF_ERROR(visit(JoinPath(directory, name), file));
   }
 }
 
@@ -67,10 +52,7 @@ Status CheckNoImportedFileHasLocation(Session& session, const ImportSource& sour
     return Status(ErrorCode::kExists, fmt::format("{} has the location {}:{}, {}", QuoteText(path),
                                                   location->server, location->object, danger));
   };
-  const auto has_location = [&](std::span<const Location> locations) {
-    return find_location(locations).has_value();
-  };
-  return VisitImportedFiles(*client, source, has_location, check_file);
+  return VisitImportedFiles(*client, source, find_location, check_file);
 }
 
 }  // namespace ridgeway

@@ -30,10 +30,6 @@ class LocationSubset {
     if (std::ranges::binary_search(input_digests_, digest)) digests_.insert(digest);
   }
 
-  void EraseLocations(std::span<const Location> locations) {
-    for (const Location& location : locations) digests_.erase(ComputeLocationDigest(location));
-  }
-
   bool HasDigest(uint64_t digest) const { return digests_.contains(digest); }
 
   // Returns the first of `locations` that the subset has.
@@ -59,25 +55,10 @@ class LocationSubset {
   absl::flat_hash_set<uint64_t> digests_;
 };
 
-// An earlier update may have queued the locations that it has moved. Their owner's line need not
-// have them, since this input may move them again.
-Status EraseOwnedLocations(Session& session, const ImportSource& source, const InputIndex& input,
-                           LocationSubset& queued) {
-  RIDGEWAY_ASSIGN_OR_RETURN(client, session.OpenLongPathClient());
-  const auto erase_locations = [&](const std::string&, const Entry& file) {
-    queued.EraseLocations(file.locations);
-    return Status();
-  };
-  const auto select_each_line = [](std::span<const Location>) { return true; };
-  return VisitImportedAndTemporaryFiles(*client, source, input, select_each_line, erase_locations);
-}
-
 // `shared` has the locations that shared files had before this call. No sweep frees those.
-Status CheckNoLocationWasReleased(Session& session, const ImportSource& source,
-                                  const ImportOptions& options,
+Status CheckNoLocationWasReleased(Session& session, LocationStates& states,
                                   const std::vector<uint64_t>& digests,
                                   const LocationSubset& shared, bool accepts_freed_data) {
-  LocationStates& states = *options.locations;
   LocationSubset queued(digests);
   LocationSubset freed(digests);
   const auto add_queued = [&](uint64_t digest) { queued.AddIfInInput(digest); };
@@ -87,8 +68,6 @@ Status CheckNoLocationWasReleased(Session& session, const ImportSource& source,
   const auto add_freed = [&](uint64_t digest) { freed.AddIfInInput(digest); };
   RIDGEWAY_RETURN_IF_ERROR(
       VisitReleasedDigests(session, {}, {add_candidate, add_queued, add_freed}));
-  if (!queued.empty())
-    RIDGEWAY_RETURN_IF_ERROR(EraseOwnedLocations(session, source, states.input(), queued));
   if (const auto location = queued.AddHazards(states, LocationHazard::kQueued)) {
     return MakeArgumentError(
         "the input has the location {}:{} of a deleted file, which the garbage queue will free; "
@@ -107,7 +86,6 @@ Status CheckNoLocationWasReleased(Session& session, const ImportSource& source,
 
 // A file that was deleted after its import has released its locations too, but no longer exists.
 Status CheckNoFileHasReleasedLocation(Session& session, const ImportSource& source,
-                                      const LocationStates& states,
                                       const std::vector<uint64_t>& digests,
                                       const GarbageReplies& starts, bool accepts_freed_data) {
   LocationSubset released(digests);
@@ -117,10 +95,6 @@ Status CheckNoFileHasReleasedLocation(Session& session, const ImportSource& sour
   };
   RIDGEWAY_RETURN_IF_ERROR(
       VisitReleasedDigests(session, starts, {add_released, add_released, add_freed}));
-  if (released.empty()) return {};
-  for (const Location& location : states.input().locations()) {
-    if (states.IsRequeued(location)) released.EraseLocations({&location, 1});
-  }
   if (released.empty()) return {};
   return CheckNoImportedFileHasLocation(
       session, source,
@@ -140,7 +114,6 @@ Status RunUnderReadOnlyGuard(Session& session, const InputIndex& input, const Im
   const Result<GarbageReplies> starts = DescribeRestrictedQueues(session);
   RIDGEWAY_RETURN_IF_ERROR(
       AddContext("the import needs every shard to read the garbage queue", starts.status()));
-  options.locations->SetKeepDeadline(ComputeKeepDeadline(*starts));
   LocationSubset shared(digests);
   if (std::ranges::any_of(*starts, &pb::GarbageReply::may_have_shared_files)) {
     const bool has_filter = digests.size() <= kMaxRestrictedFilterLocationCount;
@@ -149,7 +122,7 @@ Status RunUnderReadOnlyGuard(Session& session, const InputIndex& input, const Im
                                [&](uint64_t digest) { shared.AddIfInInput(digest); }));
   }
   RIDGEWAY_RETURN_IF_ERROR(
-      CheckNoLocationWasReleased(session, source, options, digests, shared, accepts_freed_data));
+      CheckNoLocationWasReleased(session, *options.locations, digests, shared, accepts_freed_data));
   options.prepare_record = [&](EntryRecord& record) {
     if (!shared.FindLocation(record.locations)) return;
     AttributeFields fields = AttributeFields::ParseValid(record.attribute_block);
@@ -157,8 +130,8 @@ Status RunUnderReadOnlyGuard(Session& session, const InputIndex& input, const Im
     record.attribute_block = fields.Encode();
   };
   Status status = write_entries(options);
-  Status ending = CheckNoFileHasReleasedLocation(session, source, *options.locations, digests,
-                                                 *starts, accepts_freed_data);
+  Status ending =
+      CheckNoFileHasReleasedLocation(session, source, digests, *starts, accepts_freed_data);
   if (const Status release =
           ReleaseAbandonedLocations(session, source, *options.locations, *starts);
       !release.ok()) {

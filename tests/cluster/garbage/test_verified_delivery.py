@@ -8,6 +8,7 @@ import time
 import pytest
 import ridgeway
 
+from expected_failure import convert_setup_assertions
 from local_cluster import get_program_path, run_program, wait_until
 from node_processes import run_nodes
 from test_garbage import create_files, drain_garbage
@@ -169,14 +170,16 @@ def test_moved_location_is_delivered_once_its_new_owner_is_gone(cluster, client,
         assert drain_garbage(cluster, client, held_count=1) == [3]
         process.communicate()
     assert client.lookup("/data/1").locations == [(7, 101)]
-    held_count = is_renamed + (initial_delay_s == 0)
-    assert drain_garbage(cluster, client, held_count=held_count) == ([] if is_renamed else [1])
+    assert drain_garbage(cluster, client, held_count=is_renamed) == ([] if is_renamed else [1])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only the import's last step queues an abandoned location")
 def test_killed_update_leaks_no_moved_location(cluster, client, tmp_path):
     # These lines fill the chunk, and the bad ones block the import again.
     last_lines = "".join(f"/data/later/{index},\n" for index in range(CHUNK_RECORD_COUNT))
-    with start_blocked_move(cluster, client, tmp_path, last_lines + "again,\n" * 20_000) as process:
+    with convert_setup_assertions(), start_blocked_move(
+            cluster, client, tmp_path, last_lines + "again,\n" * 20_000) as process:
         client.delete("/data/new")
         assert drain_garbage(cluster, client, held_count=1) == []
         while b"again" not in process.stderr.readline():
@@ -184,4 +187,4 @@ def test_killed_update_leaks_no_moved_location(cluster, client, tmp_path):
         wait_until(lambda: [client.lookup(f"/data/{number}").locations for number in (1, 2)]
                    == [[(7, 101)], [(7, 102)]], "the old owners have lost their locations")
         process.kill()
-    assert drain_garbage(cluster, client, held_count=1) == [1]
+    assert drain_garbage(cluster, client) == [1]

@@ -5,7 +5,6 @@ import errno
 import pytest
 import ridgeway
 
-from expected_failure import convert_setup_assertions
 from local_cluster import wait_until
 from test_garbage import create_files, drain_garbage
 
@@ -90,34 +89,23 @@ def test_sweep_frees_no_location_of_a_failed_line(cluster, client):
 
 @pytest.mark.parametrize("file_count", [2, 30])
 @pytest.mark.parametrize("has_admin_role", [False, True])
-@pytest.mark.parametrize("delay_s", [0, 3600])
-def test_files_exchange_their_locations(cluster, client, tmp_path, file_count, has_admin_role,
-                                        delay_s):
-    cluster.run("garbage", "enable", "--delay", delay_s)
+def test_files_exchange_their_locations(cluster, client, tmp_path, file_count, has_admin_role):
     expected_objects = get_objects(client) | make_rotation(file_count)
     config_path = (cluster.config_path if has_admin_role
                    else cluster.issue_config(tmp_path, "owner", "--write", "/data"))
-    for _ in range(2):
-        update_files(cluster, make_rotation(file_count), "--config", config_path)
+    update_files(cluster, make_rotation(file_count), "--config", config_path)
     assert get_objects(client) == expected_objects
     assert len(list(client.list("/data"))) == 30
-    # The old and the temporary owner may each queue a location, if neither a suspension nor the
-    # delay keeps a verification from dropping it.
-    held_count = 0 if has_admin_role or delay_s > 0 else 2 * file_count
-    cluster.run("garbage", "enable", "--delay", 0)
-    assert drain_garbage(cluster, client, held_count=held_count) == []
+    assert drain_garbage(cluster, client) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a verification drops only the locations of files that still exist")
 def test_restore_creates_no_file_whose_moved_location_was_freed(cluster, client, tmp_path):
-    with convert_setup_assertions():
-        config_path = cluster.issue_config(tmp_path, "owner", "--write", "/data")
-        update_files(cluster, {"/data/0": 100, "/data/new": 0}, "--config", config_path)
-        cluster.run("backup", tmp_path / "backup")
-        cluster.run("garbage", "disable")
-        client.remove_tree("/data", permanent=True)
-        freed_objects = drain_garbage(cluster, client)
+    config_path = cluster.issue_config(tmp_path, "owner", "--write", "/data")
+    update_files(cluster, {"/data/0": 100, "/data/new": 0}, "--config", config_path)
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("garbage", "disable")
+    client.remove_tree("/data", permanent=True)
+    freed_objects = drain_garbage(cluster, client)
     cluster.run("restore", tmp_path / "backup", "--path", "/data", expected_status=None)
     assert set(freed_objects).isdisjoint(get_objects(client).values())
 

@@ -267,7 +267,7 @@ def test_reader_cannot_read_the_queue_and_writer_cannot_change_it(cluster, clien
         ridgeway.Client(config_path).read_garbage()
 
 
-def test_location_that_an_update_has_moved_and_queued_is_accepted(cluster, client, config_path):
+def test_location_that_an_update_has_moved_is_accepted(cluster, client, config_path):
     def import_rows(rows, *arguments):
         run_program("ridgeway", "--config", config_path, "--timeout", 60, "import", "-", *arguments,
                     stdin=b"path,locations\n" + rows)
@@ -277,4 +277,4 @@ def test_location_that_an_update_has_moved_and_queued_is_accepted(cluster, clien
     import_rows(b"/team/b,7:0\n")
     import_rows(b"/team/b,7:101\n/team/c,7:0\n", "--update")
     assert client.lookup("/team/c").locations == [(7, 0)]
-    assert drain_garbage(cluster, client, held_count=2) == []
+    assert drain_garbage(cluster, client) == []
