@@ -5,6 +5,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 
 ## Design decisions and measurements
 
+- [When a node adopts the map of another history](design/adoption-of-another-map.md)
 - [AES-GCM from Intel's IPsec-MB](design/aead-library.md)
 - [Optional attributes as one block](design/attribute-block.md)
 - [The priority of background work](design/background-priority.md)
@@ -43,6 +44,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The cost of the bug fixes since 95d95ac](design/cost-of-bug-fixes.md)
 - [The cost of the safety fixes after 0.2.0](design/cost-of-safety-fixes.md)
 - [CPU for each operation of `peak`](design/cpu-per-operation.md)
+- [`create` beyond the capacity: the falling rate, and the balancer's delay](design/create-overload.md)
 - [Other credentials bypass a flood in the kernel](design/credential-fairness.md)
 - [A running client takes renewed credentials](design/credential-renewal.md)
 - [The memory of cuts, and scans during restarts](design/cut-memory.md)
@@ -50,10 +52,12 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Authenticating datagrams](design/datagram-security.md)
 - [Datagram size and reply amplification](design/datagram-size-and-amplification.md)
 - [Design review](design/design-review.md)
+- [A process with thousands of clients polls the sockets that await a reply](design/direct-polling.md)
 - [The latency of a transaction on a fragmented directory](design/directory-transaction-latency.md)
 - [The bound on disk use](design/disk-use-bound.md)
 - [Divided, resumable and sorted listings](design/divided-listings.md)
 - [Judging a window against a bare echo](design/echo-round-trip.md)
+- [When a conflict between histories ends](design/end-of-a-conflict.md)
 - [Entry tree: page format, allocator and lookup cost](design/entry-tree.md)
 - [The event loop and peer connections](design/event-loop.md)
 - [When a recovery of the controller refuses a survivor](design/evidence-of-an-early-replacement.md)
@@ -65,7 +69,9 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [`find --server` and `du`](design/filtered-scans.md)
 - [An upgrade keeps the former client library](design/former-client-library.md)
 - [Four billion entries at 3.2 million operations a second](design/four-billion-entries.md)
+- [The round trips of fsspec's `rm` and `mv`](design/fsspec-removal-round-trips.md)
 - [The garbage queue](design/garbage-queue.md)
+- [The generator's margin at 750,000/s](design/generator-margin.md)
 - [Hosts within a failure domain](design/hosts-in-failure-domains.md)
 - [The split of a hot directory](design/hot-directory-split.md)
 - [The start of a hot read, and one node's queue in a nearly full cluster](design/hot-read-start.md)
@@ -73,14 +79,17 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A loaded, pinned core does not halt](design/idle-spinning.md)
 - [`import --mirror`, and updates that free no location of their input](design/import-mirror.md)
 - [Import](design/import.md)
+- [Incremental checkers in the combination simulator](design/incremental-checkers.md)
 - [The I/O thread works only under load, and takes no decision](design/io-thread.md)
 - [epoll against io_uring](design/io-uring.md)
 - [Isolation between shards](design/isolation.md)
 - [The request path on separate machines](design/layout-on-separate-machines.md)
 - [One probe for a shard without a leader](design/leader-search.md)
 - [One resolver of links for fsspec](design/link-resolution.md)
+- [A bulk load on nodes of two threads](design/load-on-two-threads.md)
 - [Starting and stopping nodes from the command line](design/local-cluster.md)
 - [Packing the log, pacing snapshots, and the cost of a commit](design/log-packing.md)
+- [Where a lookup waits under load](design/lookup-latency.md)
 - [Recovery from a lost majority](design/lost-majority.md)
 - [`peak` with two threads a node: the rate at 200M entries](design/main-job.md)
 - [One memory account](design/memory-account.md)
@@ -98,6 +107,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [How an overwrite keeps a file's attributes](design/overwrite-attributes.md)
 - [A pause of directory updates for quota changes and handovers](design/pause-of-directory-updates.md)
 - [What made `peak` miss its windows at 200M entries](design/peak-stalls.md)
+- [The tail of `peak`](design/peak-tail.md)
 - [A peer's messages leave as one bundle of datagrams](design/peer-bundles.md)
 - [Placement](design/placement.md)
 - [One planner](design/planner.md)
@@ -126,6 +136,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Whole-cluster simulation](design/simulation.md)
 - [How many undone fixes the random simulation finds](design/simulator-acceptance.md)
 - [The simulator's environment](design/simulator-environment.md)
+- [The event loop's time for a single write](design/single-writes.md)
 - [A bound for every message and log entry](design/size-bounds.md)
 - [Reads avoid slow nodes](design/slow-nodes.md)
 - [Two copies of each small file](design/small-files.md)
@@ -142,6 +153,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [What cannot be fixed for writers that do not finish](design/unfinished-fsspec-writers.md)
 - [Unhealthy hosts](design/unhealthy-hosts.md)
 - [Upgrade tests with the real previous release](design/upgrade-tests.md)
+- [The filter and the pacing of the garbage verification](design/verification-pacing.md)
 - [Verified delivery of garbage](design/verified-delivery.md)
 - [Rolling from 0.2.0: the version gate, the hold and the client's version](design/version-gate.md)
 - [Versions and ids that name one file](design/versions-and-ids.md)
@@ -207,6 +219,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A combination seed with a long outage took many minutes of CPU time](bugs/combination-seed-with-a-long-outage-runs-for-minutes.md)
 - [Commands destroyed or confused the operator's files](bugs/commands-destroy-files.md)
 - [Commands and procedures exited with 0 without doing their work](bugs/commands-report-false-success.md)
+- [Batches that started together had four windows pending](bugs/concurrent-batches-exceed-their-window.md)
 - [Many concurrent batches of one client timed out](bugs/concurrent-batches-time-out.md)
 - [Concurrent restores shared a location](bugs/concurrent-restores-share-locations.md)
 - [The intact controller recorded a fork beside running voters](bugs/controller-records-a-fork.md)
@@ -240,6 +253,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The output of a failed `export` looked complete](bugs/failed-export-looks-complete.md)
 - [Each failed join stayed in the cluster map](bugs/failed-joins-accumulate.md)
 - [A restart trusted a batch whose sync had failed](bugs/failed-sync.md)
+- [After a full ext4 disk, an intact node took its files for a copy](bugs/failed-write-removes-the-mark.md)
 - [An rmdir that had to fail locked its directory](bugs/failing-rmdir-locks.md)
 - [Two failed combination seeds were errors of their checkers](bugs/false-alarms-of-two-combination-checkers.md)
 - [Three hosts with 32 nodes always had the warning of a shared failure domain](bugs/false-domain-warning.md)
@@ -255,6 +269,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A reported fork delivered garbage through a new node, or after a restart](bugs/fork-forgets-its-conflict.md)
 - [A fork's node received replicas of intact shards](bugs/fork-receives-replicas.md)
 - [A fork made intact voters delete their logs](bugs/fork-removes-intact-replicas.md)
+- [A fork supersedes the boot of an intact node whose id it issues again](bugs/fork-supersedes-the-boot-of-an-intact-node.md)
 - [A forked child reported every path as missing](bugs/forked-child-loses-credentials.md)
 - [Two threads of a forked child each opened a connection](bugs/forked-child-opens-twice.md)
 - [Former voters resumed from their copies](bugs/former-voters-resume.md)
@@ -293,6 +308,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [`pyarrow.fs.copy_files` succeeded and stored nothing](bugs/fsspec-pyarrow-copy-files.md)
 - [DuckDB's compressed COPY succeeded although its write was refused](bugs/fsspec-refusal-after-open.md)
 - [A relative file URL followed the working directory](bugs/fsspec-relative-store.md)
+- [Under a full quota, the file that an unclosed writer replaced did not reach the trash](bugs/fsspec-replaced-file-under-full-quota.md)
 - [A recursive `rm` of a pattern moved only empty directories to the trash](bugs/fsspec-rm-bypasses-trash.md)
 - [fsspec's rm deleted files that it was not given](bugs/fsspec-rm-patterns.md)
 - [Threads that shared a writer left an unreadable file](bugs/fsspec-shared-writer.md)
@@ -307,11 +323,14 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A local object could be acknowledged below an unsynced directory](bugs/fsspec-unsynced-directory.md)
 - [A failed transaction of a wrapping file system published its files](bugs/fsspec-wrapper-transactions.md)
 - [An fsspec writer published from its finalizer](bugs/fsspec-writer-finalizer.md)
+- [A full disk blocked the repair of a large snapshot](bugs/full-disk-blocks-the-repair-of-a-snapshot.md)
 - [A node that knew of a fork still delivered garbage](bugs/garbage-delivery-beside-a-fork.md)
 - [Queued locations escape quotas (open for the trash)](bugs/garbage-escapes-quotas.md)
 - [Three more ways to free live data, and messages after a failed send](bugs/garbage-review-fixes.md)
 - [`garbage enable` overtook an acknowledged purge](bugs/garbage-setting-overtook-purge.md)
+- [A loss of UDP left a storm of handshakes](bugs/handshake-storm.md)
 - [A migration held writes for an intent that could not end](bugs/holds-with-undecided-renames.md)
+- [A node led no shard after a bulk load](bugs/host-taken-for-fast.md)
 - [A hot dataset leaves a node far above the mean load](bugs/hot-dataset-stays-uneven.md)
 - [Some hot directories were never split](bugs/hot-directory-not-split.md)
 - [Faults of huge pages stalled the event loops](bugs/huge-page-faults.md)
@@ -319,8 +338,11 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [An idle scan that could not spool blocked a rolling restart](bugs/idle-scan-blocks-rolling-restart.md)
 - [Import judges a column by its name](bugs/import-columns.md)
 - [An import without the admin role leaked a moved location](bugs/import-leaks-moved-location.md)
+- [An import missed a shared file while its shard was down](bugs/import-misses-a-shared-file-on-a-down-shard.md)
+- [An import created a file whose data was freed long ago](bugs/import-of-a-forgotten-delivery.md)
 - [An import could create a file whose data the garbage queue then freed](bugs/import-of-queued-locations.md)
 - [`import --keep-going` omitted the rest of its input](bugs/import-omits-lines.md)
+- [An import refused a live location that an update had moved](bugs/import-refuses-a-moved-location.md)
 - [An import into a slow shard timed out while it made progress](bugs/import-starves-its-own-lines.md)
 - [Three inputs made `import --update` damage files silently](bugs/import-update-input.md)
 - [Import input that loses data](bugs/import-validation.md)
@@ -331,9 +353,11 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Independent check of the promises](bugs/independent-check.md)
 - [A short rename failed with name_too_long](bugs/inflated-nesting.md)
 - [The initial ticket key stayed valid for 9 hours](bugs/initial-ticket-key.md)
+- [Intact nodes keep the map of a history that the operator has given up](bugs/intact-nodes-keep-an-abandoned-map.md)
 - [A recovery's inventory had no memory bound](bugs/inventory-without-reservation.md)
 - [A node that had not joined suppressed every critical alert](bugs/joining-node-hides-alerts.md)
 - [A recovery of both shards of a migration kept the older copy](bugs/joint-recovery-keeps-older-partition.md)
+- [The files of a killed restore lost their data after a removal with the queue off](bugs/killed-restore-frees-data-with-the-queue-off.md)
 - [Above 64 nodes, a rolling restart failed running scans](bugs/large-cluster-status-omits-scans.md)
 - [A recovery on the last host did not restart the retention of the trash](bugs/last-host-purges-recovered-trash.md)
 - [The last host of a cluster trusted a clock that had been outvoted](bugs/last-host-trusts-its-clock.md)
@@ -342,6 +366,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A change of leader restarted a rebuild from zero](bugs/leader-change-restarts-transfer.md)
 - [A starved or unreachable leader kept its leadership](bugs/leader-keeps-writes-that-it-cannot-serve.md)
 - [A leader lease gave stale reads](bugs/leader-lease.md)
+- [The balancer gave a busy node a second shard](bugs/leader-transfer-under-read-plans.md)
 - [Each write to a shard without a leader polled by itself](bugs/leaderless-writes-poll.md)
 - [One link to a path outside the grant failed `read_parquet` and `du`](bugs/link-outside-the-grant-fails-pandas.md)
 - [A listing timed out on a link that drops part of each burst](bugs/listing-on-lossy-link.md)
@@ -350,6 +375,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A quota with a long path failed `restore` and `admin migrate`](bugs/long-paths-fail-restore-and-migrate.md)
 - [Paths that renames make long](bugs/long-paths.md)
 - [lookup_many took one timeout for each 2,048 paths to fail](bugs/lookup-many-late-error.md)
+- [A real-time loop slept while a snapshot waited for the disk](bugs/loop-sleeps-while-a-snapshot-waits.md)
+- [Event loops waited for threads of a lower priority, and for jemalloc's](bugs/loop-waits-for-background-threads.md)
 - [A node without its identity discarded an intact log](bugs/lost-identity.md)
 - [The memory alert did not fire on small nodes](bugs/memory-alert-on-small-nodes.md)
 - [Plain use took nodes above their memory limit](bugs/memory-outside-the-account.md)
@@ -359,10 +386,12 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A client joined the fragments of two replies](bugs/mixed-replies.md)
 - [A mount failed for ever after a restore](bugs/mount-after-restore.md)
 - [With `--file-ttl`, a write to one name overwrote another file](bugs/mount-cached-name-of-moved-file.md)
+- [An incremental backup missed an old file that replaced another](bugs/mount-change-time-of-replacement.md)
 - [The mount's appends were torn, starved or misplaced](bugs/mount-damaged-appends.md)
 - [A refused publication discarded bytes that other descriptors relied on](bugs/mount-discarded-shared-draft.md)
 - [A failed or killed write through the mount replaced good contents](bugs/mount-failed-overwrites.md)
 - [Calls of a mount outlasted its death and fatal signals](bugs/mount-hangs.md)
+- [Refused changes that only a reader kept lost a `utime`, and stopped other calls](bugs/mount-orphaned-draft.md)
 - [Incremental backups missed a file that was closed late](bugs/mount-publication-time.md)
 - [One failed store reverted a live mapping](bugs/mount-reverted-mapping.md)
 - [Bugs that a review of the mount found](bugs/mount-review.md)
@@ -394,9 +423,11 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A silent coordinator's pin or import blocked healthy shards](bugs/orphaned-intents.md)
 - [Catch-ups, replays and elections took a replica above its memory limit](bugs/outgrown-replica.md)
 - [Overdue lookups got few attempts](bugs/overdue-lookups-get-few-attempts.md)
+- [Overlapping imports stopped the delivery of garbage](bugs/overlapping-imports-stop-the-delivery.md)
 - [An overloaded shard raised the lookup p99 of another (open)](bugs/overload-delays-another-shard.md)
 - [In an overload, a write to a moving subtree waits over 500 ms](bugs/overloaded-migration-delay.md)
 - [`credentials issue --overwrite` made a service's credentials unreadable](bugs/overwritten-credentials-lose-readers.md)
+- [A node's own load got it replaced](bugs/own-load-replaces-a-node.md)
 - [A tree from a partial backup was removed in 1970](bugs/partial-backup-removal-time.md)
 - [A partial backup lacked acknowledged renames, and did not say so](bugs/partial-backup-renames.md)
 - [Results that looked complete and were not](bugs/partial-results.md)
@@ -521,10 +552,12 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A failed commit of simplecache discarded the writes of other threads](bugs/simplecache-commit-captures-writes.md)
 - [With slow disks no split directory could be renamed](bugs/slow-disk-prepares.md)
 - [With syncs of 1.2 s, transactions and forwarding records never ended](bugs/slow-disk-repeats-resolves.md)
+- [An original export passed the check for forgotten deliveries](bugs/slow-export-imports-freed-data.md)
 - [A node's first start took minutes without fallocate](bugs/slow-reserve-without-fallocate.md)
 - [With slow syncs, a leader never handed over, and elections repeated](bugs/slow-syncs-block-leader-changes.md)
 - [A cluster with syncs of 300 ms never settled](bugs/slow-syncs-never-settle.md)
 - [With syncs of a second, elections repeated after a restart](bugs/slow-syncs-repeat-elections.md)
+- [Small batches of writes waited for a failing TCP connection](bugs/small-batches-wait-for-a-stream.md)
 - [Small faults of hosts, commands and fsspec](bugs/small-faults.md)
 - [Small errors of the operator's tools](bugs/small-operator-errors.md)
 - [A snapshot of an earlier incarnation was loaded](bugs/snapshot-of-earlier-incarnation.md)
@@ -533,6 +566,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A failed shard blocked a path that it had just given up](bugs/stale-route-of-a-failed-shard.md)
 - [One node's stale map hid a shard](bugs/stale-shard-count.md)
 - [Leaders resent 4 MiB at each heartbeat to a stalled follower](bugs/stalled-follower-resends.md)
+- [A start loaded another cluster's snapshot](bugs/start-loads-a-foreign-snapshot.md)
 - [A dead and a starved replica left a shard without a leader](bugs/starved-follower-ends-leadership.md)
 - [`status` came from a removed node's stale map](bugs/status-from-a-stale-map.md)
 - [`status` reported a serving cluster as down](bugs/status-through-cut-off-seed.md)
@@ -540,6 +574,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A stop during a repair, and replaced segments](bugs/stop-during-a-repair-and-replaced-segments.md)
 - [The procedure for a failed storage server did not survive deletes](bugs/storage-server-procedure-beside-deletes.md)
 - [Commands reported success for entries that differed from their input](bugs/success-despite-other-attributes.md)
+- [A writer that was suspended inside `close` published a freed object](bugs/suspended-writer-publishes-freed-object.md)
 - [A sweep and a verification dropped each other's entry](bugs/sweep-and-verification-drop-each-other.md)
 - [Assumptions that the manuals of Linux and OpenSSL contradict](bugs/system-call-assumptions.md)
 - [The cluster tests used up their port ranges](bugs/test-ports-in-time-wait.md)
@@ -550,6 +585,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The trash was purged with memory to spare](bugs/trash-purged-with-free-memory.md)
 - [A path in the trash below many boundaries took seconds](bugs/trash-redirect-chain.md)
 - [A full trash that cannot free its memory refuses creates (open)](bugs/trash-that-frees-no-memory.md)
+- [A truncate to the published size made a rename on a mount fail](bugs/truncate-of-a-refused-draft-blocks-rename.md)
 - [Nodes with two threads reported half of their load](bugs/two-thread-load.md)
 - [One unacknowledged batch stopped a shard's garbage delivery](bugs/unacknowledged-garbage-batch.md)
 - [A write failed at once while its quota's shard had a failover](bugs/unavailable-quota-answer.md)
@@ -564,5 +600,6 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A vote floor that no log reached](bugs/vote-floor.md)
 - [A watch under asyncio.wait_for never listed again](bugs/watch-under-wait-for.md)
 - [A shard of few wide files was never split](bugs/wide-files-not-split.md)
+- [A witness adopted the map of the fork](bugs/witness-adopts-the-map-of-a-fork.md)
 - [Writes found a new leader late](bugs/writes-find-new-leader-late.md)
 - [Restarted nodes reported a wrong time](bugs/wrong-time-after-restart.md)

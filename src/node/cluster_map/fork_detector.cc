@@ -183,11 +183,12 @@ ForkDetector::Revocation ForkDetector::CheckRevocation(NodeId sender,
 bool ForkDetector::MayAdoptMap(const ClusterMap& other_map) const {
   const pb::MapLineage other_lineage = GetLineage(other_map);
   if (!AreLineagesInConflict(GetLineage(map_), other_lineage)) return false;
-  return ridgeway::MayAdoptMap(
-      other_map, map_, messenger_.local_node(), GetJoinToken(), [&](NodeId replica) {
-        const pb::LineageMessage* message = FindConflictMessage(replica);
-        return message != nullptr && !AreLineagesInConflict(message->lineage(), other_lineage);
-      });
+  return ridgeway::MayAdoptMap(other_map, map_, messenger_.local_node(), GetJoinToken(),
+                               has_diverged_replica_, [&](NodeId replica) {
+                                 const pb::LineageMessage* message = FindConflictMessage(replica);
+                                 return message != nullptr &&
+                                        !AreLineagesInConflict(message->lineage(), other_lineage);
+                               });
 }
 
 // The map of a recovered controller needs no request of its own, since its version is higher.

@@ -51,7 +51,8 @@ bool LacksNode(const ClusterMap& map, NodeId node, uint64_t join_token) {
 }
 
 bool MayAdoptMap(const ClusterMap& other_map, const ClusterMap& map, NodeId local_node,
-                 uint64_t join_token, absl::FunctionRef<bool(NodeId replica)> has_other_map) {
+                 uint64_t join_token, bool has_diverged_replica,
+                 absl::FunctionRef<bool(NodeId replica)> has_other_map) {
   const pb::NodeRecord* other_record = FindNodeWithToken(other_map, local_node, join_token);
   const pb::GroupRecord* controller = map.FindGroup(kControllerGroup);
   const pb::GroupRecord* other_controller = other_map.FindGroup(kControllerGroup);
@@ -69,6 +70,8 @@ bool MayAdoptMap(const ClusterMap& other_map, const ClusterMap& map, NodeId loca
       !HasReportedQuorum(observed.voters(), observed.replacement(), remains)) {
     return true;
   }
+
+  if (has_diverged_replica) return false;
 
   // Without a recovery, the operator may yet continue from any single witness. Unless the other
   // controller has more voters, its quorum leaves none to this one among the common voters.

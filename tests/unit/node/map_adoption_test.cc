@@ -49,8 +49,9 @@ class MapAdoptionTest : public testing::Test {
     ApplyChange(map, change);
   }
 
-  bool MayAdopt() const {
-    return MayAdoptMap(other_map_, map_, kLocalNode, kLocalToken, [](NodeId) { return false; });
+  bool MayAdopt(bool has_diverged_replica = false) const {
+    return MayAdoptMap(other_map_, map_, kLocalNode, kLocalToken, has_diverged_replica,
+                       [](NodeId) { return false; });
   }
 
   ClusterMap map_;
@@ -64,6 +65,14 @@ TEST_F(MapAdoptionTest, RemovalOfAWitnessCountsOnlyWithANewNodeAtItsAddress) {
   EXPECT_TRUE(MayAdopt());
   RemoveNode(other_map_, kLocalNode);
   EXPECT_FALSE(MayAdopt());
+}
+
+TEST_F(MapAdoptionTest, WitnessKeepsItsMapAfterAnotherReplicaIsReplaced) {
+  for (ClusterMap* map : {&map_, &other_map_}) SetVoters(*map, {1, 2, kLocalNode});
+  RemoveNode(other_map_, 1);
+  PutNode(other_map_, 5, 50, "1");
+  EXPECT_TRUE(MayAdopt());
+  EXPECT_FALSE(MayAdopt(/*has_diverged_replica=*/true));
 }
 
 TEST_F(MapAdoptionTest, ReplicaOutsideTheOtherControllerKeepsTheHistory) {

@@ -1,0 +1,10 @@
+# A witness adopted the map of the fork
+
+Found by a model as tester in the first version of the [adoption of another map](../design/adoption-of-another-map.md), which was never released. The disk of one more replica of a forked controller
+was replaced, and the empty node joined the fork. `recover-shard 0` from the witness then succeeded with the fork's map, so a credential that the witness's history had revoked worked again.
+
+**Cause.** The rule took each voter of both maps for a part of the other controller's quorum. The witness is such a voter, so it concluded that its own history had ended.
+
+**Fix.** A node with a diverged replica adopts only the map of a recovered controller.
+
+**Test.** `MapAdoptionTest.WitnessKeepsItsMapAfterAnotherReplicaIsReplaced`.
