@@ -109,6 +109,8 @@ class ClusterMember final : private PeerMessenger::Handler {
       identity_.join_token(),
       {.is_controller_leader =
            [this] { return replicas_.FindLeaderHandler(kControllerGroup) != nullptr; },
+       .has_leaderless_controller_replica =
+           [this] { return replicas_.FindLeader(kControllerGroup) == kNoNode; },
        .record_event = [this](pb::Event event) { admin_events_.RecordEvent(std::move(event)); },
        .reset_controller_leader = [this] { ResetControllerLeader(); }}};
   MapRelay relay_;

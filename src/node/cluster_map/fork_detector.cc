@@ -183,8 +183,11 @@ ForkDetector::Revocation ForkDetector::CheckRevocation(NodeId sender,
 bool ForkDetector::MayAdoptMap(const ClusterMap& other_map) const {
   const pb::MapLineage other_lineage = GetLineage(other_map);
   if (!AreLineagesInConflict(GetLineage(map_), other_lineage)) return false;
+  // A witness detects its divergence only when it receives the other history's log.
+  const bool may_be_witness =
+      has_diverged_replica_ || callbacks_.has_leaderless_controller_replica();
   return ridgeway::MayAdoptMap(other_map, map_, messenger_.local_node(), GetJoinToken(),
-                               has_diverged_replica_, [&](NodeId replica) {
+                               may_be_witness, [&](NodeId replica) {
                                  const pb::LineageMessage* message = FindConflictMessage(replica);
                                  return message != nullptr &&
                                         !AreLineagesInConflict(message->lineage(), other_lineage);

@@ -19,6 +19,7 @@ class ForkDetector {
  public:
   struct Callbacks {
     std::function<bool()> is_controller_leader;
+    std::function<bool()> has_leaderless_controller_replica;
     std::function<void(pb::Event)> record_event;
     // Runs each second during a conflict, in which a controller of either history may answer calls.
     std::function<void()> reset_controller_leader;

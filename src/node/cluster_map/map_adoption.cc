@@ -51,7 +51,7 @@ bool LacksNode(const ClusterMap& map, NodeId node, uint64_t join_token) {
 }
 
 bool MayAdoptMap(const ClusterMap& other_map, const ClusterMap& map, NodeId local_node,
-                 uint64_t join_token, bool has_diverged_replica,
+                 uint64_t join_token, bool may_be_witness,
                  absl::FunctionRef<bool(NodeId replica)> has_other_map) {
   const pb::NodeRecord* other_record = FindNodeWithToken(other_map, local_node, join_token);
   const pb::GroupRecord* controller = map.FindGroup(kControllerGroup);
@@ -71,7 +71,7 @@ bool MayAdoptMap(const ClusterMap& other_map, const ClusterMap& map, NodeId loca
     return true;
   }
 
-  if (has_diverged_replica) return false;
+  if (may_be_witness) return false;
 
   // Without a recovery, the operator may yet continue from any single witness. Unless the other
   // controller has more voters, its quorum leaves none to this one among the common voters.

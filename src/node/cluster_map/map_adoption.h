@@ -14,9 +14,9 @@ bool LacksNode(const ClusterMap& map, NodeId node, uint64_t join_token);
 // True if `other_map`, which is from another history than `map`, has the local node as a member,
 // and the controller of `map` cannot continue. `has_other_map` is true if the node at the address
 // of a replica has answered with a lineage that agrees with `other_map`. A node that
-// `has_diverged_replica` keeps `map` until a recovery, since the operator may choose its history.
+// `may_be_witness` keeps `map` until a recovery, since the operator may choose its history.
 bool MayAdoptMap(const ClusterMap& other_map, const ClusterMap& map, NodeId local_node,
-                 uint64_t join_token, bool has_diverged_replica,
+                 uint64_t join_token, bool may_be_witness,
                  absl::FunctionRef<bool(NodeId replica)> has_other_map);
 
 }  // namespace ridgeway

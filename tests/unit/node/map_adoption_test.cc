@@ -49,8 +49,8 @@ class MapAdoptionTest : public testing::Test {
     ApplyChange(map, change);
   }
 
-  bool MayAdopt(bool has_diverged_replica = false) const {
-    return MayAdoptMap(other_map_, map_, kLocalNode, kLocalToken, has_diverged_replica,
+  bool MayAdopt(bool may_be_witness = false) const {
+    return MayAdoptMap(other_map_, map_, kLocalNode, kLocalToken, may_be_witness,
                        [](NodeId) { return false; });
   }
 
@@ -72,7 +72,7 @@ TEST_F(MapAdoptionTest, WitnessKeepsItsMapAfterAnotherReplicaIsReplaced) {
   RemoveNode(other_map_, 1);
   PutNode(other_map_, 5, 50, "1");
   EXPECT_TRUE(MayAdopt());
-  EXPECT_FALSE(MayAdopt(/*has_diverged_replica=*/true));
+  EXPECT_FALSE(MayAdopt(/*may_be_witness=*/true));
 }
 
 TEST_F(MapAdoptionTest, ReplicaOutsideTheOtherControllerKeepsTheHistory) {
