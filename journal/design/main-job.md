@@ -1,6 +1,9 @@
 # `peak` with two threads a node: the rate at 200M entries
 
-**Result.** No run of 300 s with 200M entries counts. On quiet hosts, 750,000/s met 22 of 30 windows, and 600,000/s met 27 and 25. Writes now rarely miss: the cause was a spinning thread, not the commit interval.
+**Result.** [The latest table](where-the-time-goes.md#after-the-speed-work-4580e126) has three runs of 4580e126 at 750,000/s, with 200M entries for 300 s. They met 22 of 24, 27 of 30 and 18 of 25 valid windows, so no rate is established.
+This entry has the earlier builds, up to a959b670.
+
+With those, no run of 300 s with 200M entries counts. On quiet hosts, 750,000/s met 22 of 30 windows, and 600,000/s met 27 and 25. Writes now rarely miss: the cause was a spinning thread, not the commit interval.
 Lookups miss in checkpoint bursts, when a snapshot or some steal time joins them. The aim of 900,000/s is not met, and the generators saturate near 950,000/s.
 
 ## The last series
@@ -33,7 +36,12 @@ That test predicts little: G passed it, and 13 minutes later lost half of its co
 | The same | 20M | `create`, 300k, 8 | | 3,137 | 43 / 34 | 0 of 1; 0 | 0.7 | 0 |
 
 The echo's p99 at 1,500,000/s was 1.4 and 1.3 on E, and over 100 on F. On G it was, in order, 29, over 100, 5.4, 10, 1.4, 1.5, 1.3, 1.6 and 23. On H it was 16, 1.6, 2.2, 1.7 and 60. On G it had 0.6 to 0.7 up to 950,000/s, at 11 µs a side, and saturated at 1,700,000/s.
-The alternation with 0.2.0 and the other workloads on G, and etcd on H, are in [the manual](../../docs/performance.md). 0.2.0 had more steal time in two of its three runs, but in the third it had less, and a lookup p99 of 39 against 2.5.
+The other workloads on G, and etcd on H, are in [the manual](../../docs/performance.md). On G, `create` at 500,000/s served 383,000/s at 33 µs, and 266,980 of 5M requests timed out. With 20M entries at 650,000/s for 20 s, a959b670 alternated there with 0.2.0, which had no PGO:
+
+| Build | Lookup p99 | Write p99 | Node µs | Generator µs | Steal, s |
+| --- | --- | --- | --- | --- | --- |
+| a959b670 | 2.5, 1.8, 2.4 | 9.9, 9.4, 8.8 | 17.7 to 18.7 | 17.3 to 17.9 | 1.8, 0.7, 2.0 |
+| 0.2.0 | 39, 300, 442 | 16, 40, 106 | 22.2 to 22.8 | 19.9 to 21.5 | 0.4, 5.3, 11.5 |
 
 ### The write p99: a wrong guess, and the cause
 
