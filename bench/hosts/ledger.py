@@ -10,13 +10,15 @@ import asyncio
 import itertools
 import json
 import random
+import sys
 import time
 from argparse import Namespace
+from pathlib import Path
 from typing import TextIO
 
 import ridgeway
 
-from .host import Host, StepError
+from .host import Host, StepError, append_record
 
 WRITER_COUNT = 16
 TIMEOUT_S = 60
@@ -41,8 +43,16 @@ async def change_state(client: ridgeway.AsyncClient, old: State, new: State) -> 
         await client.rename(old[0], new[0])
 
 
+def report_failure(failure_path: Path, start_time: float, old: State, new: State,
+                   error: OSError) -> None:
+    failure = {"time": round(start_time, 2), "duration_s": round(time.time() - start_time, 2),
+               "old": old, "new": new, "error": f"{type(error).__name__}: {error}"}
+    append_record(failure_path, failure)
+    print("failed write:", json.dumps(failure), file=sys.stderr)
+
+
 async def run_writer(client: ridgeway.AsyncClient, root: str, writer_index: int, end_time: float,
-                     output: TextIO) -> None:
+                     output: TextIO, failure_path: Path) -> None:
     """Creates, updates, renames and deletes each file, but stops at a random one of these steps."""
     for file_index in itertools.count():
         name = f"{writer_index}-{file_index}"
@@ -54,9 +64,11 @@ async def run_writer(client: ridgeway.AsyncClient, root: str, writer_index: int,
         states = states[:random.randint(2, len(states))]
         allowed_states, error_name = states[-1:], None
         for old, new in itertools.pairwise(states):
+            start_time = time.time()
             try:
                 await change_state(client, old, new)
             except OSError as error:
+                report_failure(failure_path, start_time, old, new, error)
                 is_in_doubt = isinstance(error, ridgeway.OutcomeUnknownError)
                 allowed_states, error_name = [old, new] if is_in_doubt else [old], repr(error)
                 break
@@ -68,13 +80,14 @@ async def run_writer(client: ridgeway.AsyncClient, root: str, writer_index: int,
 
 async def run_writers(host: Host, name: str, duration_s: float) -> None:
     root = get_root(host, name)
+    failure_path = host.record_directory / f"{name}.failures.jsonl"
     async with ridgeway.AsyncClient(host.config_path, timeout=TIMEOUT_S) as client:
         await client.mkdir(root, parents=True)
         for index in range(WRITER_COUNT):
             await client.mkdir(f"{root}/{index}")
         end_time = time.monotonic() + duration_s
         with (host.directory / f"{name}.ledger").open("x") as output:
-            await asyncio.gather(*(run_writer(client, root, index, end_time, output)
+            await asyncio.gather(*(run_writer(client, root, index, end_time, output, failure_path)
                                    for index in range(WRITER_COUNT)))
 
 

@@ -7,6 +7,7 @@ import os
 import select
 import signal
 import subprocess
+import tarfile
 
 import pytest
 
@@ -42,9 +43,12 @@ class Hosts:
     def __init__(self, directory, pids):
         self.directory, self._pids = directory, pids
 
+    def enter_host(self, host):
+        return enter_network(self._pids[host])
+
     def run_step_on(self, host, *arguments):
         return subprocess.run(
-            [*enter_network(self._pids[host]), self.directory / "bundle/run-step", "--directory",
+            [*self.enter_host(host), self.directory / "bundle/run-step", "--directory",
              self.directory / host, *(str(item).replace("HOST", host) for item in arguments)],
             capture_output=True, text=True, timeout=300)
 
@@ -140,3 +144,18 @@ def test_ledger_survives_a_crash_of_all_nodes_and_detects_a_lost_write(hosts):
         print(json.dumps({"name": "lost", "states": [["/lost", 1]], "error": None}), file=ledger)
     process = hosts.run_step_on(GENERATORS[0], "verify", "outage")
     assert process.returncode == 1 and " 1 mismatches" in process.stdout
+
+
+def test_ledger_reports_the_error_of_a_failed_write(hosts):
+    host = GENERATORS[0]
+    client = [*hosts.enter_host(host), BUILD_DIRECTORY / "bin/ridgeway", "--config",
+              hosts.directory / host / "client.toml"]
+    root = "/benchmark-ledgers/quota"
+    run_checked(*client, "mkdir", "--parents", root)
+    run_checked(*client, "quota", "set", root, "--entries", 20)
+    process = hosts.run_step_on(host, "record", "quota", "--duration", 2)
+    assert process.returncode == 0 and "failed write:" in process.stderr
+    hosts.run_step_on(host, "collect", hosts.directory / "quota")
+    with tarfile.open(next((hosts.directory / "quota").iterdir())) as archive:
+        failure = json.loads(archive.extractfile("quota.failures.jsonl").readline())
+    assert "reached its quota" in failure["error"] and failure["new"][0].startswith(root)
