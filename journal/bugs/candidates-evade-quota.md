@@ -8,7 +8,6 @@
 
 **Fix.** `ReleaseTracker` attributes both queues, and a sweep passes the candidates' shares on to the locations that it queues. A purged or removed tree is attributed to the local partition that had its entry. `ridgeway_sweep_candidates` counts candidates.
 
-**Still open.** The attribution is not replicated, and belongs to a partition of the queueing shard. So it misses a shard that has no partition below the quota, and the trash itself counts for nobody.
-The one rule that would cover them, "purge or refuse first the team that holds most", needs an owner that is stored with each tree and each run of locations. It was not attempted.
+**Later.** The attribution missed a shard that has no partition below the quota, and the trash itself. [The shares of teams](../design/memory-shares-of-teams.md) cover both.
 
 **Tests.** `QuotaGarbageTest.QuotaLimitsTheCandidatesOfSharedFiles`, `QuotaGarbageTest.QuotaLimitsTheLocationsOfPurgedTrees`, `GarbageAttributionTest`.

@@ -1,4 +1,4 @@
-# Queued locations escape quotas (open for the trash)
+# Queued locations escape quotas
 
 Found by the history tester, a model. With a garbage delay of a day, a client with a quota of 10 entries replaced its files' locations in a loop.
 After 35 s the queue had filled nodes of 256 MiB. Another team's trash was purged, and all creates failed with `no_space`.
@@ -27,11 +27,9 @@ one team stop all. Nested quotas refuse too: a tester of the fix, a model, got p
 
 A range that awaits its reclaim now carries its former partition, outside the persistent state, so a permanent removal counts too (`QuotaLimitsTheLocationsOfRemovedTrees`).
 
-## What stays open
+## Removed partitions, and nested quotas
 
-`QuotaLimitsTheLocationsThatANestedQuotaQueues`, `QuotaLimitsTheLocationsOfPurgedTrees` and `QuotaProtectsTheTrashOfOthers` are expected to fail.
+A removed partition belonged to no partition with a quota, and its shard got no poll. A nested quota could not stop the creates of its parent.
+Now a shard counts for each quota and reports an excess by itself, and the nested quota refuses the rename. See [the design](../design/memory-shares-of-teams.md).
 
-- A nested quota cannot stop the creates of its parent, which may be that of `/`.
-- A purged tree, or a removed partition, belongs to no partition with a quota, and its shard may get no poll of that quota.
-- To protect the trash of others, either the looping team's trees are purged first, and so earlier than promised, or its creates fail because of the trash, which
-  is promised never to happen.
+The tests are `QuotaLimitsTheLocationsOfRemovedPartitions`, `QuotaLimitsTheLocationsThatANestedQuotaQueues` and `GarbageShareRefusesOnlyRenamesThatBringLocationsFromOutside`.

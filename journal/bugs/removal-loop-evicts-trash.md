@@ -37,7 +37,9 @@ On real nodes of 128 MiB, the three trees outlasted loops with trees of 40, 3,00
 
 The index takes about 32 bytes more for each tree. A busy credential keeps as little as half of the trash that it kept before.
 
-## What stays open
+## The fix
 
-`QuotaProtectsTheTrashOfOthers` is expected to fail. Even with that fix, clients that shared a credential displaced each other's trees. So did several loops of
-which none had half of the trash.
+The order by age is no longer promised between teams. [The design](../design/memory-shares-of-teams.md) has the rule, which needs no time that a client can set, and groups by quota first.
+
+The tests are `QuotaProtectsTheTrashOfOthers`, `RestartedNodesKnowTheQuotaOfTrashedPartitions`, `RemovalLoopDuringALongDelayAffectsNoOtherTeam`, `PartitionLimitPurgesTheQuotaWithMostPartitions` and the new `TrashCredentialTest`.
+Clients that share both a credential and a quota are one team, and displace each other's trees.

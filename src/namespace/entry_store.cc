@@ -85,7 +85,7 @@ void EntryStore::Erase(const EntryKey& key, EntryPosition* position) {
   if (type == EntryType::kDirectory) directory_cache_.Invalidate(key);
 }
 
-void EntryStore::AddGarbage(GarbageKind kind, const EntryRange& entries, EntryId owner) {
+void EntryStore::AddGarbage(GarbageKind kind, const EntryRange& entries, ReleaseOwner owner) {
   if (IsEmpty(entries)) return;
   if (kind == GarbageKind::kReleased) return released_garbage_.push_back({entries, owner});
   (kind == GarbageKind::kMigrated ? migrated_garbage_ : removed_garbage_).push_back({entries});
@@ -146,7 +146,7 @@ size_t EntryStore::ReleaseChildren(const EntryRange& entries, size_t max_cost, s
 }
 
 void EntryStore::Reclaim(size_t max_entry_count,
-                         absl::FunctionRef<void(EntryId, uint64_t)> on_queued) {
+                         absl::FunctionRef<void(ReleaseOwner, uint64_t)> on_queued) {
   std::vector<GarbageRange>& stack = HasMigratedGarbage()   ? migrated_garbage_
                                      : HasReleasedGarbage() ? released_garbage_
                                                             : removed_garbage_;
@@ -159,7 +159,7 @@ void EntryStore::Reclaim(size_t max_entry_count,
     const size_t max_count = &stack == &released_garbage_
                                  ? ReleaseChildren(entries, max_entry_count, cost)
                                  : max_entry_count - cost;
-    if (entries.owner != 0) on_queued(entries.owner, first_sequence);
+    if (!entries.owner.empty()) on_queued(entries.owner, first_sequence);
     const auto [erased_count, is_finished] =
         tree_.EraseRange(entries.directory, entries.range, max_count,
                          [&](const EntryKey& key, const StoredEntry& entry) {

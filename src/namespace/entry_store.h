@@ -6,6 +6,7 @@
 #include "namespace/candidate_queue.h"
 #include "namespace/directory_cache.h"
 #include "namespace/garbage_queue.h"
+#include "namespace/quota_directories.h"
 #include "protocol/namespace.pb.h"
 #include "storage/entry_tree.h"
 
@@ -17,8 +18,17 @@ struct EntryRange {
   HashRange range;
 };
 
+// Whom released locations count for. See release_owner.h.
+struct ReleaseOwner {
+  EntryId directory = 0;  // Of their partition, if that has a quota state.
+  QuotaKey quota = 0;
+
+  bool empty() const { return directory == 0 && quota == 0; }
+  auto operator<=>(const ReleaseOwner&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
 struct GarbageRange : EntryRange {
-  EntryId owner = 0;  // The directory of its former partition, if that has a quota. Not persistent.
+  ReleaseOwner owner;  // Not persistent.
 };
 
 enum class GarbageKind : uint8_t {
@@ -54,7 +64,7 @@ class EntryStore {
   void Erase(const EntryKey& key, EntryPosition* position = nullptr);
 
   // Schedules unreachable entries for Reclaim.
-  void AddGarbage(GarbageKind kind, const EntryRange& entries, EntryId owner = 0);
+  void AddGarbage(GarbageKind kind, const EntryRange& entries, ReleaseOwner owner = {});
   // Undoes AddGarbage of kMigrated `entries`. Returns false if they are not scheduled.
   bool CancelMigratedGarbage(const EntryRange& entries);
   // Turns all kReleased entries into kRemoved ones, whose locations are not queued.
@@ -70,8 +80,8 @@ class EntryStore {
   // Calls `on_queued` after it has queued the locations of a range with an owner.
   void Reclaim(
       size_t max_entry_count,
-      absl::FunctionRef<void(EntryId owner, uint64_t first_sequence)> on_queued = [](EntryId,
-                                                                                     uint64_t) {});
+      absl::FunctionRef<void(ReleaseOwner owner, uint64_t first_sequence)> on_queued =
+          [](ReleaseOwner, uint64_t) {});
 
   GarbageQueue& garbage_queue() { return garbage_queue_; }
   const GarbageQueue& garbage_queue() const { return garbage_queue_; }

@@ -4,6 +4,7 @@
 #include "base/injected_bug.h"
 #include "namespace/effects.h"
 #include "namespace/quota.h"
+#include "namespace/release_owner.h"
 #include "namespace/subtree_reader.h"
 #include "namespace/trash.h"
 
@@ -105,7 +106,9 @@ void Namespace::EraseEntry(const EntrySlot& slot, EntryPosition* position) {
 
 void Namespace::DiscardChildren(Partition& partition, DirectoryKey directory, GarbageKind kind) {
   TransferUsage(tree(), {directory}, &partition, nullptr);
-  store_.AddGarbage(kind, {directory}, partition.quota ? partition.directory_id : 0);
+  store_.AddGarbage(
+      kind, {directory},
+      kind == GarbageKind::kReleased ? RecordReleaseOwner(*this, partition) : ReleaseOwner());
   if (std::string* effects = CountEffect(partition)) AppendDiscardEffect(directory, *effects);
 }
 

@@ -163,6 +163,9 @@ class Namespace {
   // False if no partition has had a quota state. Not a part of the replicated state.
   bool may_have_quota_states() const { return may_have_quota_states_; }
 
+  QuotaDirectories& quota_directories() { return quota_directories_; }
+  const QuotaDirectories& quota_directories() const { return quota_directories_; }
+
   // The partition /../trash-SHARD. See namespace/trash.h.
   Partition& GetTrashRoot() const {
     return *partitions_.FindByDirectory(GetTrashRootId(shard_), 0);
@@ -201,6 +204,7 @@ class Namespace {
   TimestampList trash_timestamps_;
   std::set<TrashId> trash_changes_;
   bool may_have_quota_states_ = false;
+  QuotaDirectories quota_directories_;
   EffectSink effect_sink_;
 };
 

@@ -167,6 +167,24 @@ bool HaveRestriction(const PartitionTable& partitions, std::string_view path,
   return is_equal;
 }
 
+std::string_view FindNearestQuotaPath(const PartitionTable& partitions,
+                                      const Partition& partition) {
+  if (!partition.quota || IsTrashPath(partition.prefix)) return {};
+  const std::string_view prefix = partition.prefix;
+  if (HasLimit(partition.quota->limits())) return prefix;
+  size_t path_bytes = 0;
+  for (const pb::QuotaRestriction& restriction : partition.quota->restrictions()) {
+    path_bytes = std::max<size_t>(path_bytes, restriction.path_bytes());
+  }
+  // A local quota may have sent no poll since `partition` was split off.
+  for (std::string_view path = prefix; path.size() > std::max<size_t>(path_bytes, 1);
+       path = GetParentPath(path)) {
+    const Partition* ancestor = partitions.FindFirstFragment(path);
+    if (ancestor != nullptr && ancestor->quota && HasLimit(ancestor->quota->limits())) return path;
+  }
+  return prefix.substr(0, path_bytes);
+}
+
 ErrorCode CheckQuota(const Partition& partition, const Usage& growth,
                      std::string_view source_path) {
   if (!partition.quota) return ErrorCode::kOk;

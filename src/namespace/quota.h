@@ -87,6 +87,10 @@ inline bool HoldsWholeSubtree(const Partition& partition) {
 bool HaveRestriction(const PartitionTable& partitions, std::string_view path,
                      const pb::QuotaRestriction& restriction);
 
+// Returns the directory of the nearest quota at or above `partition`, as a view of its prefix, or
+// an empty path. A quota that another shard stores is known only after its first poll.
+std::string_view FindNearestQuotaPath(const PartitionTable& partitions, const Partition& partition);
+
 // The trash is outside every quota, although its paths start with "/".
 inline bool IsWithinQuota(std::string_view path, std::string_view quota_path) {
   return HasPathPrefix(path, quota_path) && !IsTrashPath(path);

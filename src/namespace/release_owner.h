@@ -2,19 +2,19 @@
 
 #include <string_view>
 
-#include "base/path.h"
 #include "namespace/namespace.h"
 
 namespace ridgeway {
 
-// Returns the GarbageRange::owner for the locations of the removed or purged tree `path`: the
-// directory of the local partition with a quota state that had its entry, or else 0.
-inline EntryId FindReleaseOwner(const Namespace& name_space, std::string_view path) {
-  const std::string_view original_path = GetOriginalPath(path);
-  if (!IsCanonicalPath(original_path)) return 0;
-  const Partition* partition =
-      name_space.partitions().FindByKey(GetEntryRouteKey(name_space.hash_seed(), original_path));
-  return partition != nullptr && partition->quota ? partition->directory_id : 0;
+inline bool MayHaveLocations(const Entry& entry) {
+  return entry.is_directory() || !entry.locations.empty();
 }
+
+// For the locations that a write in `partition` releases. Adds its quota to QuotaDirectories.
+ReleaseOwner RecordReleaseOwner(Namespace& name_space, const Partition& partition);
+
+// For those of the removed or purged tree `path`. The owner's directory is that of the local
+// partition that serves its original path, if that has a quota state.
+ReleaseOwner FindReleaseOwner(const Namespace& name_space, std::string_view path);
 
 }  // namespace ridgeway

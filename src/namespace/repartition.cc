@@ -111,7 +111,7 @@ void RenamePartitions(Namespace& name_space, std::string_view old_prefix,
 }
 
 void DestroyPartitions(Namespace& name_space, std::string_view prefix, bool queues_garbage) {
-  const EntryId owner = FindReleaseOwner(name_space, prefix);
+  const ReleaseOwner owner = FindReleaseOwner(name_space, prefix);
   for (Partition* partition : name_space.partitions().FindBelow(prefix)) {
     name_space.store().AddGarbage(
         !queues_garbage || IsBugInjected("destroyed_partition_leaks_locations")

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "namespace/quota.h"
 #include "protocol/page.h"
 
 namespace ridgeway {
@@ -50,6 +51,9 @@ Partition MakeTrashRoot(ShardId shard) {
 
 void MoveEntryToTrash(Namespace& name_space, const EntrySlot& source, std::string_view trash_path,
                       int64_t removed_at_ns) {
+  name_space.quota_directories().RecordQuota(
+      GetParentPath(source.path),
+      FindNearestQuotaPath(name_space.partitions(), *source.parent.partition));
   Partition& root = name_space.GetTrashRoot();
   if (source.is_delegated()) {
     root.AddBoundary(trash_path, source.parent.partition->GetBoundary(source.path));
@@ -91,11 +95,15 @@ bool FindTrashItem(const EntryTree& tree, uint64_t hash_seed, TrashId id, Stored
   return tree.Find(MakeKey(hash_seed, GetTrashRootId(id.shard), fmt::to_string(id.number)), item);
 }
 
+std::string FindTrashedTreePath(const EntryTree& tree, TrashId id, const StoredEntry& item) {
+  return FollowChain(tree, item, FormatTrashItemPath(id));
+}
+
 std::optional<std::string> FindTrashedTree(const Namespace& name_space, uint64_t number) {
   const TrashId id{number, name_space.shard()};
   StoredEntry item;
   if (!FindTrashItem(name_space.tree(), name_space.hash_seed(), id, item)) return std::nullopt;
-  return FollowChain(name_space.tree(), item, FormatTrashItemPath(id));
+  return FindTrashedTreePath(name_space.tree(), id, item);
 }
 
 bool IsTrashListing(const Request& request) {

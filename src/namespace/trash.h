@@ -28,6 +28,9 @@ void RemoveTrashChain(Namespace& name_space, std::string_view erased_path);
 // Finds the directory /../trash-SHARD/NUMBER. May run on any thread that owns `tree`.
 bool FindTrashItem(const EntryTree& tree, uint64_t hash_seed, TrashId id, StoredEntry& item);
 
+// Returns the path of the tree below that `item`. May run on the same threads.
+std::string FindTrashedTreePath(const EntryTree& tree, TrashId id, const StoredEntry& item);
+
 // Returns the path of the tree `number`, or nothing if this shard's trash does not have it.
 std::optional<std::string> FindTrashedTree(const Namespace& name_space, uint64_t number);
 

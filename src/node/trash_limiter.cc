@@ -7,7 +7,6 @@
 #include "controller/call_reply.h"
 #include "protocol/garbage_messages.h"
 #include "shard/state/shard_state.h"
-#include "shard/trash/purge_selection.h"
 
 namespace ridgeway {
 namespace {
@@ -79,7 +78,7 @@ void TrashLimiter::EnforceLimits(const std::vector<raft::GroupStatus>& groups, i
     const uint64_t max_bytes =
         std::cmp_less(free_bytes, memory_limit_bytes_ / 100) ? 0 : memory_limit_bytes_ / 10;
     if (trash_bytes > max_bytes) {
-      SelectByMemory(replicas, trash_bytes - max_bytes, kShortageReason,
+      SelectByMemory(replicas, trash_bytes - max_bytes, kShortageReason, PurgeUrgency::kBlocked,
                      PurgeHorizon::kAfterCollection);
     }
   }
@@ -148,8 +147,9 @@ void TrashLimiter::RelieveShortage(const ReplicaSurvey& survey, int64_t free_byt
   leaderless_trash_bytes_ = survey.is_loading ? 0 : survey.leaderless_trash_bytes;
   const uint64_t exemptible_bytes =
       std::min(survey.delayed_trash_bytes, GetGarbageReserveBytes() - GetExemptGarbageBytes());
-  const bool is_stalled =
-      DetectStalledPurges(survey.purgeable_bytes, needed_bytes > GetExemptGarbageBytes());
+  const bool expects_purge =
+      !std::exchange(spares_trees_, false) && needed_bytes > GetExemptGarbageBytes();
+  const bool is_stalled = DetectStalledPurges(survey.purgeable_bytes, expects_purge);
   if (!is_stalled && survey.purgeable_bytes + exemptible_bytes >= GetMinPurgeBytes()) {
     purgeable_bytes_ = survey.purgeable_bytes + exemptible_bytes;
   } else if (!survey.is_reclaiming && GetExemptGarbageBytes() <= previous_exempt_bytes) {
@@ -162,11 +162,16 @@ void TrashLimiter::RelieveShortage(const ReplicaSurvey& survey, int64_t free_byt
   if (needed_bytes <= survey.transient_bytes || survey.is_loading || survey.is_reclaiming) return;
   const uint64_t lasting_bytes = needed_bytes - survey.transient_bytes;
   const uint64_t urgent_bytes = lasting_bytes - std::min(lasting_bytes, GetExemptGarbageBytes());
+  const bool has_margin =
+      !snapshot &&
+      std::cmp_greater(free_bytes + static_cast<int64_t>(GetExemptBytes()), GetMinPurgeBytes());
+  const PurgeUrgency urgency = has_margin ? PurgeUrgency::kMargin : PurgeUrgency::kBlocked;
   if (urgent_bytes > exemptible_bytes && survey.purgeable_bytes >= GetMinPurgeBytes()) {
-    SelectByMemory(survey.current_replicas, urgent_bytes - exemptible_bytes, kShortageReason);
+    SelectByMemory(survey.current_replicas, urgent_bytes - exemptible_bytes, kShortageReason,
+                   urgency);
     if (!is_stalled) return;
   } else {
-    SelectForCollection(survey.current_replicas, lasting_bytes);
+    SelectForCollection(survey.current_replicas, lasting_bytes, urgency);
   }
   if (snapshot) RequestSmallerSnapshot(*snapshot, lasting_bytes);
 }
@@ -181,7 +186,7 @@ bool TrashLimiter::DetectStalledPurges(uint64_t trash_bytes, bool has_shortage) 
 // The purge frees little memory promptly, but without it the delay of the locations would never
 // start.
 void TrashLimiter::SelectForCollection(const std::vector<const Replica*>& replicas,
-                                       uint64_t needed_bytes) {
+                                       uint64_t needed_bytes, PurgeUrgency urgency) {
   constexpr PurgeHorizon kHorizon = PurgeHorizon::kAfterCollection;
   uint64_t purgeable_bytes = 0;
   uint64_t queued_bytes = 0;
@@ -191,7 +196,7 @@ void TrashLimiter::SelectForCollection(const std::vector<const Replica*>& replic
     queued_bytes += index.GetDrainingBytes(kHorizon) - index.GetDrainingBytes();
   }
   if (purgeable_bytes < GetMinPurgeBytes() || needed_bytes <= queued_bytes) return;
-  SelectByMemory(replicas, needed_bytes - queued_bytes, kShortageReason, kHorizon);
+  SelectByMemory(replicas, needed_bytes - queued_bytes, kShortageReason, urgency, kHorizon);
 }
 
 void TrashLimiter::ConfirmReplicas() {
@@ -238,7 +243,7 @@ void TrashLimiter::SelectExpiredTrees(const Replica& replica) {
       FindExpiredEnd(replica.state().name_space.trash_timestamps(), /*issue_time_us=*/0,
                      (bounds->GetExpiryTime(kTrashRetention) - kTrashRetention) / 1us));
   size_t selected_count = 0;
-  for (const auto& [id, usage] : replica.trash_index().trees()) {
+  for (const auto& [id, tree] : replica.trash_index().trees()) {
     if (std::cmp_greater_equal(id.number, end_us) || selected_count == kMaxSelectedCount) break;
     if (id.shard != replica.state().shard()) continue;
     RIDGEWAY_COVER("trash.expired");
@@ -251,14 +256,20 @@ void TrashLimiter::SelectByPartitionCount(const Replica& replica) {
   const PartitionTable& partitions = replica.state().name_space.partitions();
   const size_t partition_count = partitions.trash_size() - 1;  // Without /../trash-SHARD.
   if (partition_count <= kMaxTrashPartitionCount) return;
-  std::vector<TrashId> ids;
+  TrashContents counts;  // Each partition counts as one byte.
   for (const Partition* partition : partitions.FindBelow(kTrashPath)) {
     const TrashId id = ParseTrashPath(partition->prefix).value().id;
-    if (id.number != 0) ids.push_back(id);
+    if (id.number == 0) continue;
+    counts.AddPart(
+        id, FindTrashOwner(replica.state().name_space.quota_directories(), partition->prefix),
+        {.memory_bytes = 1});
   }
-  std::ranges::sort(ids);
-  ids.resize(partition_count - kMaxTrashPartitionCount);
-  for (const TrashId id : ids) SelectTree(id, "the trash had too many partitions on one shard");
+  const PurgeSource source{&counts};
+  for (const TrashId id :
+       SelectTreesToPurge({&source, 1}, partition_count - kMaxTrashPartitionCount,
+                          PurgeUrgency::kBlocked, [](TrashId) { return true; })) {
+    SelectTree(id, "the trash had too many partitions on one shard");
+  }
 }
 
 void TrashLimiter::SelectByRequestedSize(const Replica& replica, uint64_t max_state_bytes) {
@@ -266,23 +277,29 @@ void TrashLimiter::SelectByRequestedSize(const Replica& replica, uint64_t max_st
   max_state_bytes += replica.trash_index().GetDrainingBytes();
   if (state.GetBytes() <= max_state_bytes || state.name_space.store().HasGarbage()) return;
   SelectByMemory({&replica}, state.GetBytes() - max_state_bytes,
-                 "a node is short of memory for a replica of the shard");
+                 "a node is short of memory for a replica of the shard", PurgeUrgency::kBlocked);
 }
 
 void TrashLimiter::SelectByMemory(const std::vector<const Replica*>& replicas,
                                   uint64_t needed_bytes, std::string_view reason,
-                                  PurgeHorizon horizon) {
-  std::vector<const TrashIndex*> indexes;
-  indexes.reserve(replicas.size());
-  for (const Replica* replica : replicas) indexes.push_back(&replica->trash_index());
+                                  PurgeUrgency urgency, PurgeHorizon horizon) {
+  std::vector<PurgeSource> sources;
+  sources.reserve(replicas.size());
+  for (const Replica* replica : replicas) {
+    const TrashIndex& index = replica->trash_index();
+    sources.push_back(
+        {&index.contents(), index.KeepsLocations(horizon), &replica->state().garbage_attribution});
+  }
   const auto has_leader = [this](TrashId id) { return !failed_shards_.contains(id.shard); };
   const auto can_purge = [&, now = loop_.Now()](TrashId id) {
     const auto selection = selection_times_.find(id);
     return has_leader(id) &&
            (selection == selection_times_.end() || now < selection->second + kPurgeTimeout);
   };
-  std::vector<TrashId> ids = SelectTreesToPurge(indexes, needed_bytes, horizon, can_purge);
-  if (ids.empty()) ids = SelectTreesToPurge(indexes, needed_bytes, horizon, has_leader);
+  std::vector<TrashId> ids = SelectTreesToPurge(sources, needed_bytes, urgency, can_purge);
+  if (ids.empty()) ids = SelectTreesToPurge(sources, needed_bytes, urgency, has_leader);
+  spares_trees_ = ids.empty() && urgency == PurgeUrgency::kMargin &&
+                  !SelectTreesToPurge(sources, 1, PurgeUrgency::kBlocked, can_purge).empty();
   if (!ids.empty()) selection_times_.try_emplace(ids.front(), loop_.Now());
   for (const TrashId id : ids) {
     RIDGEWAY_COVER("trash.over_memory_limit");

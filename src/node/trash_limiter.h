@@ -8,15 +8,16 @@
 #include "node/local_replicas.h"
 #include "node/shortage_detector.h"
 #include "protocol/shard.pb.h"
+#include "shard/trash/purge_selection.h"
 #include "shard/trash/trash_index.h"
 
 namespace ridgeway {
 
 inline constexpr Duration kTrashRetention = 24h;
 
-// Chooses the trees that must leave the trash, oldest first, among those of which this node stores
-// a part. It asks the shard that has a tree's entry to purge it, and asks again until that part is
-// gone, so a lost call or a change of leader needs no handling.
+// Chooses the trees that must leave the trash among those of which this node stores a part; see
+// SelectTreesToPurge. It asks the shard that has a tree's entry to purge it, and asks again until
+// that part is gone, so a lost call or a change of leader needs no handling.
 class TrashLimiter {
  public:
   // A `memory_limit_bytes` of 0 means no limit.
@@ -58,8 +59,10 @@ class TrashLimiter {
   void SelectByPartitionCount(const Replica& replica);
   void SelectByRequestedSize(const Replica& replica, uint64_t max_state_bytes);
   void SelectByMemory(const std::vector<const Replica*>& replicas, uint64_t needed_bytes,
-                      std::string_view reason, PurgeHorizon horizon = PurgeHorizon::kPrompt);
-  void SelectForCollection(const std::vector<const Replica*>& replicas, uint64_t needed_bytes);
+                      std::string_view reason, PurgeUrgency urgency,
+                      PurgeHorizon horizon = PurgeHorizon::kPrompt);
+  void SelectForCollection(const std::vector<const Replica*>& replicas, uint64_t needed_bytes,
+                           PurgeUrgency urgency);
   void SelectTree(TrashId id, std::string_view reason);
   void SendRequest(ShardId shard, pb::PurgeTrashRequest request,
                    std::function<void(const pb::ShardReply&)> on_reply = nullptr);
@@ -76,6 +79,8 @@ class TrashLimiter {
   uint64_t leaderless_trash_bytes_ = 0;
   uint64_t previous_trash_bytes_ = 0;
   size_t stalled_sample_count_ = 0;
+  bool spares_trees_ =
+      false;  // The last selection was empty only because of PurgeUrgency::kMargin.
   bool may_exceed_capacity_ = false;  // No purge makes the refused snapshot fit.
   // Each with the time at which that expires.
   std::map<ShardId, TimePoint> current_shards_;   // The local replica has caught up.

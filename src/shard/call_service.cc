@@ -283,6 +283,9 @@ void CallService::RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool n
     };
     return writes_.AdmitCommand(path, bytes, std::move(resume));
   }
+  if (quotas_.reporter().ExceedsGarbageShare(command.prepare().destination())) {
+    return respond(CommandResult::FromError(ErrorCode::kNoSpace).reply);
+  }
   if (const std::string quota_path = quotas_.admission().TryAdmit(command.prepare().destination());
       !quota_path.empty()) {
     auto resume = [this, request = std::move(request),

@@ -36,8 +36,8 @@ struct Leader {
         commands(context, conflicts),
         renames(context, [this](ShardId shard) { coordinator.FlushCommits(shard); }),
         writes(context, responder, read_barrier, conflicts, renames, commands,
-               [this](std::string_view file_path) {
-                 return calls.quotas().reporter().ExceedsGarbageShare(file_path);
+               [this](std::string_view path, std::string_view source_path) {
+                 return calls.quotas().reporter().ExceedsGarbageShare(path, source_path);
                }),
         write_backlog(context, responder, writes),
         coordinator(context, commands, writes),
@@ -134,7 +134,7 @@ struct Replica::Components {
     const ReleaseTracker releases(state);
     const AppliedWrite applied = ApplyWrite(state, request, header, &slot, destination, credential);
     if (applied.partition != nullptr && releases.HasReleases() && applied.partition->quota)
-      releases.AttributeReleases(applied.partition->directory_id);
+      releases.AttributeReleases(RecordReleaseOwner(state.name_space, *applied.partition));
     if (!leader) return;
     if (destination.transaction != 0) {
       leader->renames.Close(destination, applied.committed_destination);
@@ -208,7 +208,9 @@ struct Replica::Components {
     if (command.has_watermark_us()) watermark_clock.OnWatermarkChanged();
     if (offline_leader) return CompleteOfflineCommand(result);
     if (leader) leader->commands.OnCommandApplied(entry, std::move(result));
-    if (leader && command.has_quota()) leader->calls.quotas().ScheduleTick();
+    if (leader && (command.has_quota() || command.has_reclaim_entry_count())) {
+      leader->calls.quotas().ScheduleTick();
+    }
     if (command.has_resolve() || command.has_resolve_batch() || command.has_decide() ||
         command.has_repair()) {
       OnIntentsResolved();

@@ -27,7 +27,10 @@ struct WriteEnvironment {
   bool refuses_wider_locations = false;  // Those that take more bytes. Set with `space_exhausted`.
   bool refuses_rewrites = false;         // MemoryBudget::write_bytes is exhausted.
   bool refuses_attribute_loss = false;   // For a create: see HasInheritableAttributes.
+  bool has_seal_reserve = false;  // For a seal, from kSealReserveFeatureVersion on. Not logged.
 };
+
+inline constexpr uint32_t kSealReserveFeatureVersion = 7;
 
 // Of WriteEnvironment::refuses_attribute_loss.
 inline constexpr uint32_t kAttributeLossFeatureVersion = 7;

@@ -1,52 +1,58 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <map>
 
 #include "base/ids.h"
+#include "namespace/entry_store.h"
 #include "protocol/garbage.pb.h"
 
 namespace ridgeway {
 
-class CandidateQueue;
-
-// Estimates how much of a shard's garbage queue and candidate queue each partition's directory has
-// released. It is not replicated, and covers only the writes that this replica has applied.
+// Estimates how much of a shard's garbage queue and candidate queue each partition's directory and
+// each quota has released. It is not replicated, and covers only the writes that this replica has
+// applied.
 class GarbageAttribution {
  public:
-  // A write below `directory` has queued the sequences from `first` to the end of `queue`.
+  // A write of `owner` has queued the sequences from `first` to the end of `queue`.
   // Both ignore those that an earlier call has attributed.
-  void AddRelease(EntryId directory, uint64_t first, const pb::GarbageQueueHeader& queue);
-  void AddCandidates(EntryId directory, uint64_t first, const CandidateQueue& queue);
+  void AddRelease(ReleaseOwner owner, uint64_t first, const pb::GarbageQueueHeader& queue);
+  void AddCandidates(ReleaseOwner owner, uint64_t first, const CandidateQueue& queue);
 
   // Assumes that collectors acknowledge the oldest locations first.
   void RemoveCollected(const pb::GarbageQueueHeader& queue);
 
   // A sweep has removed the oldest `candidates`, and has queued the sequences from `first` to the
-  // end of `queue`. Divides those among the directories as the candidates were.
+  // end of `queue`. Divides those among the owners as the candidates were.
   void MoveSweptCandidates(const CandidateQueue& candidates, uint64_t first,
                            const pb::GarbageQueueHeader& queue);
 
-  uint64_t GetQueuedBytes(EntryId directory) const;  // In both queues.
-  bool empty() const { return garbage_.counts.empty() && candidates_.counts.empty(); }
+  // Each counts both queues.
+  uint64_t GetQueuedBytes(EntryId directory) const;
+  std::map<QuotaKey, uint64_t> ListQuotaBytes() const;
+
+  bool empty() const { return garbage_.blocks.empty() && candidates_.blocks.empty(); }
 
  private:
-  using LocationCounts = absl::flat_hash_map<EntryId, uint64_t>;
+  using LocationCounts = absl::flat_hash_map<uint64_t, uint64_t>;  // No key is 0.
 
   struct Block {
     uint64_t first_sequence = 0;
     uint64_t end_sequence = 0;
-    LocationCounts counts;
+    absl::btree_map<ReleaseOwner, uint64_t> counts;
   };
 
   struct QueueShares {
-    void AddRange(EntryId directory, uint64_t first, uint64_t end);
+    void AddRange(ReleaseOwner owner, uint64_t first, uint64_t end);
     void RemoveBlocksBefore(uint64_t sequence);
-    uint64_t GetLocationCount(EntryId directory) const;
 
     std::deque<Block> blocks;
-    LocationCounts counts;  // The sum of all blocks.
+    // The sums of all blocks.
+    LocationCounts directory_counts;
+    LocationCounts quota_counts;
   };
 
   QueueShares garbage_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "namespace/release_owner.h"
 #include "shard/state/shard_state.h"
 
 namespace ridgeway {
@@ -20,14 +21,14 @@ class ReleaseTracker {
            candidates_.next_sequence() != first_candidate_sequence_;
   }
 
-  void AttributeReleases(EntryId directory) const {
-    attribution_.AddRelease(directory, first_garbage_sequence_, garbage_);
-    AttributeCandidates(directory);
+  void AttributeReleases(ReleaseOwner owner) const {
+    attribution_.AddRelease(owner, first_garbage_sequence_, garbage_);
+    AttributeCandidates(owner);
   }
 
   // Ignores those that an earlier call has attributed.
-  void AttributeCandidates(EntryId directory) const {
-    attribution_.AddCandidates(directory, first_candidate_sequence_, candidates_);
+  void AttributeCandidates(ReleaseOwner owner) const {
+    attribution_.AddCandidates(owner, first_candidate_sequence_, candidates_);
   }
 
   // After a command that may have removed candidates, or moved them to the garbage queue.

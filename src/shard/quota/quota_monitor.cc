@@ -39,9 +39,11 @@ pb::QuotaRestriction MakeRestriction(const ShardState& state, const QuotaAggrega
 
 }  // namespace
 
-QuotaMonitor::QuotaMonitor(const ShardContext& context, CommandRunner& commands)
+QuotaMonitor::QuotaMonitor(const ShardContext& context, CommandRunner& commands,
+                           const UsageReporter& reporter)
     : context_(context),
       commands_(commands),
+      reporter_(reporter),
       caller_(context),
       early_round_timer_(context.loop),
       job_(context.loop.GetScheduler(), WorkClass::kBackground, context.state.shard(),
@@ -198,7 +200,8 @@ void QuotaMonitor::SendPoll(const QuotaPointer& quota, const Partition& partitio
   request.mutable_quota_poll()->set_pauses_transfers(
       quota->aggregator.NeedsTransferPause(/*has_reader=*/!quota->readers.empty()));
   request.mutable_quota_poll()->set_base_checksum(quota->aggregator.GetBaseChecksum(shard));
-  request.mutable_quota_poll()->set_exceeds_garbage_share(quota->aggregator.ExceedsGarbageShare());
+  request.mutable_quota_poll()->set_exceeds_garbage_share(
+      quota->aggregator.ExceedsGarbageShare() || reporter_.HasGarbageReport(partition.prefix));
   ++pending_poll_count_;
   ++context_.metrics.quota_poll_count;
   caller_.Call(shard, request, kPollTimeout,

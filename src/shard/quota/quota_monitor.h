@@ -7,6 +7,7 @@
 
 #include "shard/coordination/command_runner.h"
 #include "shard/quota/quota_aggregator.h"
+#include "shard/quota/usage_reporter.h"
 
 namespace ridgeway {
 
@@ -14,7 +15,7 @@ namespace ridgeway {
 // subtree needs no poll.
 class QuotaMonitor {
  public:
-  QuotaMonitor(const ShardContext& context, CommandRunner& commands);
+  QuotaMonitor(const ShardContext& context, CommandRunner& commands, const UsageReporter& reporter);
 
   // Follows the shard's state, and starts a round for each quota.
   void StartRounds();
@@ -69,6 +70,7 @@ class QuotaMonitor {
 
   const ShardContext& context_;
   CommandRunner& commands_;
+  const UsageReporter& reporter_;
   ShardCaller caller_;
   std::map<EntryId, QuotaPointer> quotas_;
   std::deque<QuotaPointer> queue_;  // Each needs a round, or has unsent polls.

@@ -52,14 +52,16 @@ QuotaService::QuotaService(const ShardContext& context, ReadBarrier& read_barrie
       counter_(context, commands),
       reporter_(context, commands, counter_),
       restrictions_(context, commands),
-      monitor_(context, commands),
+      monitor_(context, commands, reporter_),
       timer_(context.loop) {
   ScheduleTick();
 }
 
 void QuotaService::ScheduleTick() {
-  if (!context_.state.name_space.may_have_quota_states() || timer_.IsRunning()) return;
-  timer_.Start(kTickInterval, [this] { Tick(); });
+  const ShardState& state = context_.state;
+  const bool has_work =
+      state.name_space.may_have_quota_states() || !state.garbage_attribution.empty();
+  if (has_work && !timer_.IsRunning()) timer_.Start(kTickInterval, [this] { Tick(); });
 }
 
 void QuotaService::Tick() {
@@ -67,6 +69,8 @@ void QuotaService::Tick() {
   reporter_.RemoveExpiredStates();
   counter_.StartCount();
   monitor_.StartRounds();
+  garbage_shares_.SendReports();
+  if (!context_.state.garbage_attribution.empty()) ScheduleTick();
   context_.state.name_space.partitions().VisitBelow("/", [this](const Partition& partition) {
     if (partition.quota) ScheduleTick();
   });
@@ -167,6 +171,10 @@ void QuotaService::ServeRequest(const pb::ShardRequest& request, TimePoint deadl
   }
   if (!directory.found()) {
     return respond(CommandResult::FromError(directory.error, "not an existing directory").reply);
+  }
+  if (request.reports_garbage_share()) {
+    if (FindQuotaPartition(quota.path()) != nullptr) reporter_.RecordGarbageReport(quota.path());
+    return respond({});
   }
   if (quota.reads_restriction()) {
     pb::ShardReply reply;

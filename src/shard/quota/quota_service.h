@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shard/quota/directory_admission.h"
+#include "shard/quota/garbage_shares.h"
 #include "shard/quota/quota_monitor.h"
 #include "shard/quota/restriction_updater.h"
 #include "shard/quota/usage_reporter.h"
@@ -10,7 +11,8 @@ namespace ridgeway {
 
 void CountQuotas(const Namespace& name_space, pb::ShardSummary& summary);
 
-// The leader's part of quotas. It has no timer unless a partition has a pb::QuotaState.
+// The leader's part of quotas. It has no timer unless a partition has a pb::QuotaState, or a
+// quota has queued locations.
 class QuotaService {
  public:
   QuotaService(const ShardContext& context, ReadBarrier& read_barrier, CommandRunner& commands);
@@ -57,6 +59,7 @@ class QuotaService {
   RestrictionUpdater restrictions_;
   DirectoryAdmission admission_{context_, restrictions_};
   QuotaMonitor monitor_;
+  GarbageShareReporter garbage_shares_{context_, reporter_};
   Timer timer_;
   CallbackGuard guard_;
 };

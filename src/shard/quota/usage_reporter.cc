@@ -3,8 +3,11 @@
 #include "base/coverage.h"
 #include "base/injected_bug.h"
 #include "base/path.h"
+#include "namespace/moved_entries.h"
 #include "namespace/quota.h"
+#include "namespace/release_owner.h"
 #include "shard/coordination/preparation.h"
+#include "shard/quota/garbage_shares.h"
 
 namespace ridgeway {
 namespace {
@@ -12,9 +15,8 @@ namespace {
 constexpr Duration kIntentCheckInterval = 5ms;
 // Three rounds of polls fit into a pause, after the commits of the transfers in progress.
 constexpr Duration kMinTransferPause = 80ms;
-// The queued locations of a partition, and of a quota, may take these multiples of the free memory.
+// The queued locations of a partition may take this multiple of the free memory.
 constexpr uint64_t kMaxPartitionGarbageRatio = 2;
-constexpr uint64_t kMaxQuotaGarbageRatio = 4;
 // A quota that has sent no poll for this long may have been removed.
 constexpr Duration kQuotaLifetime = 2s;
 
@@ -103,11 +105,7 @@ pb::ShardReply UsageReporter::SumPartitions(const pb::QuotaPoll& poll) {
   });
   if (has_estimate) usage += context_.state.handovers.GetUncountedUsage(path);
   usage.CopyTo(*sum.mutable_usage());
-  // A node that is full for another reason must not stop the quota's other shards.
-  const uint64_t free_bytes = context_.node.memory_budget.eventual_growth_bytes;
-  sum.set_exceeds_garbage_share(free_bytes > 0 &&
-                                garbage_bytes > kMaxQuotaGarbageRatio * free_bytes &&
-                                garbage_bytes > context_.state.GetBytes() / 8);
+  sum.set_exceeds_garbage_share(ExceedsQuotaGarbageShare(context_, garbage_bytes));
   context_.state.handovers.AddHandovers(poll, context_.state.intents, sum);
   context_.state.intents.VisitLocks(
       path, LockScope::kSubtree, [&](const pb::Intent& intent, std::string_view) {
@@ -134,25 +132,54 @@ std::string_view UsageReporter::FindNearestQuota(const Partition& partition) con
   }
 }
 
-bool UsageReporter::ExceedsGarbageShare(std::string_view file_path) const {
+void UsageReporter::RecordGarbageReport(std::string_view quota_path) {
+  garbage_refusal_end_time_ = context_.loop.Now() + kQuotaLifetime;
+  PolledPath& polled = TrackPath(quota_path);
+  polled.poll_time = context_.loop.Now();  // A quota within one partition has no polls.
+  polled.garbage_report_expiry_time = garbage_refusal_end_time_;
+}
+
+bool UsageReporter::HasGarbageReport(std::string_view quota_path) const {
+  const auto polled = paths_.find(quota_path);
+  return polled != paths_.end() && context_.loop.Now() < polled->second.garbage_report_expiry_time;
+}
+
+bool UsageReporter::ExceedsGarbageShare(std::string_view file_path,
+                                        std::string_view source_path) const {
   const GarbageAttribution& garbage = context_.state.garbage_attribution;
-  const bool has_refusing_quota = context_.loop.Now() < garbage_refusal_end_time_;
-  if (garbage.empty() && !has_refusing_quota) return false;
+  const TimePoint now = context_.loop.Now();
+  const bool has_refusing_quota = now < garbage_refusal_end_time_;
+  // A restore from the trash brings no new location.
+  if ((garbage.empty() && !has_refusing_quota) || IsTrashPath(source_path)) return false;
   const Namespace& name_space = context_.state.name_space;
   const Resolution parent = name_space.Resolve(GetEntryRouteKey(name_space.hash_seed(), file_path));
   if (!parent.found() || !parent.partition->quota) return false;
   if (has_refusing_quota && !IsTrashPath(file_path)) {
     for (std::string_view path = file_path; !IsRootPath(path);) {
       path = GetParentPath(path);
-      const auto polled = paths_.find(path);
-      if (polled != paths_.end() && polled->second.exceeds_garbage_share &&
-          context_.loop.Now() < polled->second.quota_expiry_time) {
+      const auto found = paths_.find(path);
+      if (found == paths_.end() || HasPathPrefix(source_path, path)) continue;
+      const PolledPath& polled = found->second;
+      if ((polled.exceeds_garbage_share && now < polled.quota_expiry_time) ||
+          now < polled.garbage_report_expiry_time) {
         return true;
       }
     }
   }
+  if (!source_path.empty()) {
+    const std::string_view path = FindNearestQuotaPath(name_space.partitions(), *parent.partition);
+    if (path.empty() || HasPathPrefix(source_path, path)) return false;
+  }
   return garbage.GetQueuedBytes(parent.partition->directory_id) >
          kMaxPartitionGarbageRatio * context_.node.memory_budget.eventual_growth_bytes;
+}
+
+bool UsageReporter::ExceedsGarbageShare(const pb::DestinationIntent& destination) const {
+  // On a full node, the reserve for renames decides.
+  return !destination.entries().empty() && !IsRootPath(destination.path()) &&
+         context_.node.memory_budget.eventual_growth_bytes > 0 &&
+         ExceedsGarbageShare(destination.path(), destination.source_path()) &&
+         MayHaveLocations(GetMovedEntry(destination.entries()).attributes);
 }
 
 void UsageReporter::VisitTransferQuotas(const pb::DestinationIntent& destination,

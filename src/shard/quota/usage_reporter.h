@@ -30,8 +30,15 @@ class UsageReporter {
   void RecordTransfer(const pb::DestinationIntent& destination);
 
   // Returns true if the partition of `file_path`, or a quota above it on any shard, has queued too
-  // many locations. `file_path` is not the root.
-  bool ExceedsGarbageShare(std::string_view file_path) const;
+  // many locations. `file_path` is not the root. For a rename, the quotas above `source_path` do
+  // not apply.
+  bool ExceedsGarbageShare(std::string_view file_path, std::string_view source_path) const;
+  // The same for a rename by a transaction, if it may bring locations.
+  bool ExceedsGarbageShare(const pb::DestinationIntent& destination) const;
+
+  // The quota refuses locations for a short time. See GarbageShareReporter.
+  void RecordGarbageReport(std::string_view quota_path);
+  bool HasGarbageReport(std::string_view quota_path) const;
 
   // Removes the quota states that no quota needs.
   void RemoveExpiredStates();
@@ -43,6 +50,7 @@ class UsageReporter {
     TimePoint pause_end_time;
     TimePoint next_pause_time;
     TimePoint quota_expiry_time;
+    TimePoint garbage_report_expiry_time;
     bool exceeds_garbage_share = false;
   };
 

@@ -29,9 +29,13 @@ namespace ridgeway {
 // must once it is in the log, that reply is a refusal that is not final, and the answer follows.
 class WriteService {
  public:
+  // See UsageReporter::ExceedsGarbageShare.
+  using GarbageShareCheck =
+      std::function<bool(std::string_view path, std::string_view source_path)>;
+
   WriteService(const ShardContext& context, Responder& responder, ReadBarrier& read_barrier,
                ConflictQueue& conflicts, OptimisticRenames& renames, CommandRunner& commands,
-               std::function<bool(std::string_view file_path)> exceeds_garbage_share);
+               GarbageShareCheck exceeds_garbage_share);
 
   // `delay` is the time since `arrival`.
   void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
@@ -132,7 +136,7 @@ class WriteService {
   Responder& responder_;
   ConflictQueue& conflicts_;
   OptimisticRenames& renames_;
-  std::function<bool(std::string_view file_path)> exceeds_garbage_share_;
+  GarbageShareCheck exceeds_garbage_share_;
   ParticipantMonitor participants_{context_};
   EmptinessProbe emptiness_probe_{context_};
   RenameProbe rename_probe_;

@@ -112,7 +112,7 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
     case pb::ShardCommand::kReclaimEntryCount: {
       const ReleaseTracker releases(state);
       state.name_space.store().Reclaim(
-          command.reclaim_entry_count(), [&](EntryId owner, uint64_t first_sequence) {
+          command.reclaim_entry_count(), [&](ReleaseOwner owner, uint64_t first_sequence) {
             state.garbage_attribution.AddRelease(owner, first_sequence,
                                                  state.name_space.store().garbage_queue().header());
             releases.AttributeCandidates(owner);

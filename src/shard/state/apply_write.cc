@@ -165,7 +165,9 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
   std::optional<Conflict> conflict = CheckLocks(state, request);
   if (!conflict) conflict = CheckPendingUsage(state, request);
   if (!conflict) {
-    outcome = state.executor.Execute(request, header.environment, resolved);
+    WriteEnvironment environment = header.environment;
+    environment.has_seal_reserve = state.feature_version >= kSealReserveFeatureVersion;
+    outcome = state.executor.Execute(request, environment, resolved);
     conflict = CheckOutcome(state, request, outcome);
   }
   if (conflict) {

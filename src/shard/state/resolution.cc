@@ -54,7 +54,7 @@ void CommitDestination(ShardState& state, const pb::DestinationIntent& destinati
     name_space.store().QueueLocations(slot.entry.attributes,
                                       GetMovedEntry(destination.entries()).attributes.locations);
     if (const Partition& partition = *slot.parent.partition; partition.quota) {
-      releases.AttributeReleases(partition.directory_id);
+      releases.AttributeReleases(RecordReleaseOwner(name_space, partition));
     }
   }
   name_space.ObserveVersion(destination.version_clock());
@@ -120,6 +120,10 @@ void CommitIntent(ShardState& state, const pb::Intent& intent) {
     return CommitDestination(state, intent.destination(), queues_garbage);
   if (intent.has_staged())
     return CommitImport(state, intent.transaction().coordinator(), intent.staged());
+  const std::string_view prefix = intent.subtree().prefix();
+  if (const size_t path_bytes = intent.subtree().quota_path_bytes(); path_bytes != 0) {
+    name_space.quota_directories().RecordQuota(GetParentPath(prefix), prefix.substr(0, path_bytes));
+  }
   if (DestroysPartitions(&intent))
     return DestroyPartitions(name_space, intent.subtree().prefix(), queues_garbage);
   if (intent.subtree().action() == pb::SubtreeIntent::CHANGE) {

@@ -32,6 +32,10 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
         retry_writer_(image_.retries),
         tree_writer_(image_.tree) {
     *handover_metadata_.mutable_handovers() = state.handovers.SaveRecords();
+    if (state.feature_version < kQuotaDirectoryFeatureVersion) return;
+    for (std::string& path : state.name_space.quota_directories().ListPaths()) {
+      handover_metadata_.add_quota_directories(std::move(path));
+    }
   }
 
   bool ExceedsMemoryLimit() const override {
@@ -180,6 +184,9 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     state_.intents = IntentTable();
     for (const pb::Intent& intent : metadata.intents()) state_.intents.Add(intent);
     state_.handovers.RestoreRecords(metadata.handovers());
+    for (const std::string& path : metadata.quota_directories()) {
+      state_.name_space.quota_directories().RecordQuota(path, path);
+    }
     state_.transactions.clear();
     for (const pb::Transaction& record : metadata.transactions()) {
       state_.transactions[record.id().number()] = record;

@@ -7,6 +7,7 @@
 #include "base/coverage.h"
 #include "namespace/directory_change.h"
 #include "namespace/moved_entries.h"
+#include "namespace/quota.h"
 #include "protocol/quota_messages.h"
 #include "shard/coordination/memory_reservation.h"
 #include "shard/cut/scan_cuts.h"
@@ -96,6 +97,11 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context,
   EntrySlot source;
   name_space.FindEntry(request.path, source);
   source_id_ = source.entry.attributes.id;
+  if (request.operation == Operation::kRemoveTree &&
+      context.state.feature_version >= kQuotaDirectoryFeatureVersion) {
+    source_subtree_.set_quota_path_bytes(
+        FindNearestQuotaPath(name_space.partitions(), *source.parent.partition).size());
+  }
   // Elsewhere the client could unseal the tree, and here it could create another.
   if (source.entry.attributes.GetSealId() &&
       std::ranges::count(protected_quota_paths_, request.path) > 0) {

@@ -1,47 +1,146 @@
 #include "shard/trash/purge_selection.h"
 
 #include <algorithm>
+#include <optional>
+#include <set>
 
 namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxVisitedCount = 4096;
+// Among holders within this factor of the largest one, the age decides. With a factor of 1, a
+// mistaken removal of a large tree would be purged before all old trees of a smaller holder.
+constexpr uint64_t kShareFactor = 2;
 
 struct Candidate {
   TrashId id;
   uint64_t freed_bytes = 0;
 };
 
-struct Cursor {
-  const TrashIndex* index = nullptr;
-  TrashIndex::TreeMap::const_iterator position;
+// The memory of a quota or a credential, less that of its visited trees.
+struct Share {
+  uint64_t held_bytes = 0;
+  uint64_t min_bytes = 0;  // Below this it is spared, until the next pass.
 
-  TrashId GetId() const { return position->first; }
+  void Deduct(uint64_t byte_count) { held_bytes -= std::min(held_bytes, byte_count); }
+  bool IsSpared() const { return held_bytes < min_bytes; }
+};
+
+struct OwnerCursor {
+  TrashOwner owner;
+  Share share;
+  Share* quota_share = nullptr;
+  std::optional<TrashId> next_id;  // Of its oldest tree that is not visited.
+
+  bool IsSpared() const { return share.IsSpared() || quota_share->IsSpared(); }
+};
+
+class TreeSelector {
+ public:
+  TreeSelector(std::span<const PurgeSource> sources, PurgeUrgency urgency)
+      : sources_(sources), urgency_(urgency) {
+    for (const PurgeSource& source : sources_) {
+      for (const auto& [owner, trees] : source.contents->owners()) {
+        OwnerCursor& cursor = cursors_[owner];
+        cursor.owner = owner;
+        cursor.quota_share = &quota_shares_[owner.quota];
+        cursor.share.held_bytes += trees.memory_bytes;
+        cursor.quota_share->held_bytes += trees.memory_bytes;
+        const TrashId oldest_id = *trees.ids.begin();
+        cursor.next_id = std::min(cursor.next_id.value_or(oldest_id), oldest_id);
+      }
+    }
+    for (const PurgeSource& source : sources_) {
+      if (source.garbage == nullptr) continue;
+      for (const auto& [quota, garbage_bytes] : source.garbage->ListQuotaBytes()) {
+        quota_shares_[quota].held_bytes += garbage_bytes;
+      }
+    }
+  }
+
+  // Returns the next tree in the order of the purges, or nothing after the last one.
+  std::optional<Candidate> VisitNextTree() {
+    while (!queue_.empty() || StartPass()) {
+      const auto [id, owner] = queue_.extract(queue_.begin()).value();
+      OwnerCursor& cursor = cursors_.at(owner);
+      if (cursor.IsSpared()) continue;
+      const Candidate tree = AdvanceCursor(cursor, id);
+      if (cursor.next_id) queue_.emplace(*cursor.next_id, owner);
+      // Two replicas may disagree about the quota of a tree.
+      if (visited_ids_.insert(id).second) return tree;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  // Compares the remaining shares. Returns false if every owner with a tree is spared.
+  bool StartPass() {
+    uint64_t max_quota_bytes = 0;
+    for (const auto& [quota, share] : quota_shares_) {
+      if (quota != 0 && urgency_ == PurgeUrgency::kMargin) {
+        max_quota_bytes = std::max(max_quota_bytes, share.held_bytes);
+      }
+    }
+    std::map<QuotaKey, uint64_t> max_credential_bytes;
+    for (const auto& [owner, cursor] : cursors_) {
+      if (!cursor.next_id) continue;
+      max_quota_bytes = std::max(max_quota_bytes, cursor.quota_share->held_bytes);
+      uint64_t& max_bytes = max_credential_bytes[owner.quota];
+      max_bytes = std::max(max_bytes, cursor.share.held_bytes);
+    }
+    for (auto& [owner, cursor] : cursors_) {
+      if (!cursor.next_id) continue;
+      cursor.quota_share->min_bytes = max_quota_bytes / kShareFactor;
+      cursor.share.min_bytes = max_credential_bytes[owner.quota] / kShareFactor;
+      if (!cursor.IsSpared()) queue_.emplace(*cursor.next_id, owner);
+    }
+    return !queue_.empty();
+  }
+
+  // Moves `cursor` past its next tree `id`, and returns that.
+  Candidate AdvanceCursor(OwnerCursor& cursor, TrashId id) const {
+    Candidate candidate{id};
+    cursor.next_id.reset();
+    for (const PurgeSource& source : sources_) {
+      const TrashContents& contents = *source.contents;
+      if (const auto tree = contents.trees().find(id); tree != contents.trees().end()) {
+        const TrashUsage& usage = tree->second.usage;
+        candidate.freed_bytes +=
+            usage.memory_bytes - (source.keeps_locations ? usage.location_bytes : 0);
+        cursor.share.Deduct(usage.memory_bytes);
+      }
+      const auto owned = contents.owners().find(cursor.owner);
+      if (owned == contents.owners().end()) continue;
+      if (const auto next = owned->second.ids.upper_bound(id); next != owned->second.ids.end()) {
+        cursor.next_id = std::min(cursor.next_id.value_or(*next), *next);
+      }
+    }
+    cursor.quota_share->Deduct(candidate.freed_bytes);
+    return candidate;
+  }
+
+  const std::span<const PurgeSource> sources_;
+  const PurgeUrgency urgency_;
+  std::map<QuotaKey, Share> quota_shares_;
+  std::map<TrashOwner, OwnerCursor> cursors_;
+  std::set<std::pair<TrashId, TrashOwner>> queue_;  // The next tree of each owner in this pass.
+  std::set<TrashId> visited_ids_;
 };
 
 }  // namespace
 
-std::vector<TrashId> SelectTreesToPurge(std::span<const TrashIndex* const> indexes,
-                                        uint64_t needed_bytes, PurgeHorizon horizon,
+std::vector<TrashId> SelectTreesToPurge(std::span<const PurgeSource> sources, uint64_t needed_bytes,
+                                        PurgeUrgency urgency,
                                         absl::FunctionRef<bool(TrashId)> can_purge) {
-  std::vector<Cursor> cursors;
-  for (const TrashIndex* index : indexes) {
-    if (!index->trees().empty()) cursors.push_back({index, index->trees().begin()});
-  }
+  TreeSelector selector(sources, urgency);
   std::vector<Candidate> candidates;
   uint64_t total_bytes = 0;
-  for (size_t count = 0; count < kMaxVisitedCount && !cursors.empty(); ++count) {
-    const auto oldest = std::ranges::min_element(cursors, {}, &Cursor::GetId);
-    const auto& [id, usage] = *oldest->position;
-    const bool is_new_tree = candidates.empty() || candidates.back().id != id;
-    if (is_new_tree && total_bytes >= needed_bytes) break;
-    if (can_purge(id)) {
-      if (is_new_tree) candidates.push_back({id});
-      const uint64_t freed_bytes = oldest->index->GetFreedBytes(usage, horizon);
-      candidates.back().freed_bytes += freed_bytes;
-      total_bytes += freed_bytes;
-    }
-    if (++oldest->position == oldest->index->trees().end()) cursors.erase(oldest);
+  for (size_t count = 0; count < kMaxVisitedCount && total_bytes < needed_bytes; ++count) {
+    const std::optional<Candidate> tree = selector.VisitNextTree();
+    if (!tree) break;
+    if (!can_purge(tree->id)) continue;
+    candidates.push_back(*tree);
+    total_bytes += tree->freed_bytes;
   }
 
   std::ranges::stable_sort(candidates, {}, &Candidate::freed_bytes);

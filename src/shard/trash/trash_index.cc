@@ -16,8 +16,8 @@ constexpr uint64_t kDirectoryBytes = 40;
 constexpr uint64_t kNameCompressionRatio = 2;
 constexpr uint64_t kLocationBytes = 10;
 constexpr uint64_t kPartitionBytes = 512;
-// The directory /../trash-SHARD/NUMBER, and the tree's record in the index.
-constexpr TrashUsage kItemUsage = {.entry_count = 1, .memory_bytes = 96};
+// The directory /../trash-SHARD/NUMBER, and the tree's records in the index.
+constexpr TrashUsage kItemUsage = {.entry_count = 1, .memory_bytes = 128};
 // A garbage queue that has not shrunk for this long has no running collector.
 constexpr Duration kCollectorTimeout = 3s;
 
@@ -52,10 +52,9 @@ bool TrashIndex::HasLongGarbageDelay() const {
          std::chrono::seconds(queue.header().settings().delay_s()) > kMaxPromptDelay;
 }
 
-uint64_t TrashIndex::GetFreedBytes(const TrashUsage& usage, PurgeHorizon horizon) const {
-  const bool keeps_locations = name_space_.store().garbage_queue().is_enabled() &&
-                               !is_queue_draining_ && horizon == PurgeHorizon::kPrompt;
-  return usage.memory_bytes - (keeps_locations ? usage.location_bytes : 0);
+bool TrashIndex::KeepsLocations(PurgeHorizon horizon) const {
+  return name_space_.store().garbage_queue().is_enabled() && !is_queue_draining_ &&
+         horizon == PurgeHorizon::kPrompt;
 }
 
 void TrashIndex::ObserveGarbageQueue() {
@@ -73,9 +72,9 @@ void TrashIndex::ObserveGarbageQueue() {
 struct TrashIndex::Measurement {
   // Runs on a background thread.
   void Run(const EntryTree& tree) {
-    for (const auto& [id, entries] : partitions) {
-      contents.AddUsage(id, {.memory_bytes = kPartitionBytes});
-      contents.AddUsage(id, MeasureEntries(tree, entries));
+    for (const auto& [id, owner, entries] : partitions) {
+      contents.AddPart(id, owner, {.memory_bytes = kPartitionBytes});
+      contents.AddPart(id, owner, MeasureEntries(tree, entries));
     }
     if (is_rebuild) {
       const std::string root_path = FormatTrashRootPath(shard);
@@ -91,33 +90,19 @@ struct TrashIndex::Measurement {
   }
 
   void MeasureItem(const EntryTree& tree, TrashId id, const StoredEntry& item) {
-    contents.AddUsage(id, kItemUsage);
-    contents.AddUsage(id, MeasureEntries(tree, {item.children_key}));
+    const TrashOwner owner = FindTrashOwner(quotas, FindTrashedTreePath(tree, id, item));
+    contents.AddPart(id, owner, kItemUsage);
+    contents.AddPart(id, owner, MeasureEntries(tree, {item.children_key}));
   }
 
   ShardId shard = 0;
   uint64_t hash_seed = 0;
   bool is_rebuild = false;
   std::set<TrashId> changed_ids;
-  std::vector<std::pair<TrashId, EntryRange>> partitions;
-  Contents contents;
+  QuotaDirectories quotas;
+  std::vector<std::tuple<TrashId, TrashOwner, EntryRange>> partitions;
+  TrashContents contents;
 };
-
-void TrashIndex::Contents::AddUsage(TrashId id, TrashUsage usage) {
-  for (TrashUsage* sum : {&trees[id], &total}) {
-    sum->entry_count += usage.entry_count;
-    sum->memory_bytes += usage.memory_bytes;
-    sum->location_bytes += usage.location_bytes;
-  }
-}
-
-void TrashIndex::Contents::RemoveTree(TrashId id) {
-  const auto node = trees.extract(id);
-  if (node.empty()) return;
-  total.entry_count -= node.mapped().entry_count;
-  total.memory_bytes -= node.mapped().memory_bytes;
-  total.location_bytes -= node.mapped().location_bytes;
-}
 
 void TrashIndex::Refresh() {
   ObserveGarbageQueue();
@@ -130,12 +115,14 @@ void TrashIndex::Refresh() {
     return;
   }
 
-  const auto measurement = std::make_shared<Measurement>(Measurement{
-      name_space_.shard(), name_space_.hash_seed(), is_rebuild, std::move(changed_ids)});
+  const auto measurement = std::make_shared<Measurement>(
+      Measurement{name_space_.shard(), name_space_.hash_seed(), is_rebuild, std::move(changed_ids),
+                  name_space_.quota_directories()});
   for (const Partition* partition : name_space_.partitions().FindBelow(kTrashPath)) {
     const TrashId id = ParseTrashPath(partition->prefix).value().id;
     if (id.number == 0 || (!is_rebuild && !measurement->changed_ids.contains(id))) continue;
-    measurement->partitions.push_back({id, {partition->directory_key, partition->range}});
+    measurement->partitions.emplace_back(id, FindTrashOwner(measurement->quotas, partition->prefix),
+                                         EntryRange{partition->directory_key, partition->range});
   }
   is_measuring_ = true;
   loop_.RunInBackground(
@@ -148,7 +135,9 @@ void TrashIndex::ApplyMeasurement(Measurement& measurement) {
   is_measuring_ = false;
   if (measurement.is_rebuild) return std::swap(contents_, measurement.contents);
   for (const TrashId id : measurement.changed_ids) contents_.RemoveTree(id);
-  for (const auto& [id, usage] : measurement.contents.trees) contents_.AddUsage(id, usage);
+  for (const auto& [id, tree] : measurement.contents.trees()) {
+    contents_.AddPart(id, tree.owner, tree.usage);
+  }
 }
 
 }  // namespace ridgeway

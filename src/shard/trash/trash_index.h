@@ -1,18 +1,11 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include "base/trash_path.h"
 #include "namespace/namespace.h"
 #include "runtime/event_loop.h"
+#include "shard/trash/trash_contents.h"
 
 namespace ridgeway {
-
-struct TrashUsage {
-  uint64_t entry_count = 0;
-  uint64_t memory_bytes = 0;    // An estimate.
-  uint64_t location_bytes = 0;  // A part of `memory_bytes`.
-};
 
 inline constexpr Duration kMaxPromptDelay = 5s;
 
@@ -29,8 +22,6 @@ uint64_t EstimateRemovalBytes(std::string_view path);
 // part of each. It is not replicated: a background walk measures each tree once.
 class TrashIndex {
  public:
-  using TreeMap = absl::btree_map<TrashId, TrashUsage>;
-
   TrashIndex(EventLoop& loop, Namespace& name_space) : loop_(loop), name_space_(name_space) {}
 
   // Starts to measure the trees that have changed, unless a measurement is running.
@@ -39,13 +30,16 @@ class TrashIndex {
   // Call it when a snapshot has replaced the namespace.
   void Invalidate() { needs_rebuild_ = true; }
 
-  const TreeMap& trees() const { return contents_.trees; }
-  const TrashUsage& total() const { return contents_.total; }
+  const TrashContents& contents() const { return contents_; }
+  const TrashContents::TreeMap& trees() const { return contents_.trees(); }
+  const TrashUsage& total() const { return contents_.total(); }
 
-  // The memory that a purge of `usage`, or of all trees, frees within `horizon`.
-  uint64_t GetFreedBytes(const TrashUsage& usage, PurgeHorizon horizon) const;
+  // Returns true if the locations of a purged tree keep their memory beyond `horizon`.
+  bool KeepsLocations(PurgeHorizon horizon) const;
+
+  // The memory that a purge of all trees frees within `horizon`.
   uint64_t GetPurgeableBytes(PurgeHorizon horizon = PurgeHorizon::kPrompt) const {
-    return GetFreedBytes(total(), horizon);
+    return total().memory_bytes - (KeepsLocations(horizon) ? total().location_bytes : 0);
   }
 
   // The memory of the queued locations that collectors free within `horizon`.
@@ -54,13 +48,6 @@ class TrashIndex {
   bool HasLongGarbageDelay() const;
 
  private:
-  struct Contents {
-    TreeMap trees;
-    TrashUsage total;
-
-    void AddUsage(TrashId id, TrashUsage usage);
-    void RemoveTree(TrashId id);
-  };
   struct Measurement;
 
   void ObserveGarbageQueue();
@@ -68,7 +55,7 @@ class TrashIndex {
 
   EventLoop& loop_;
   Namespace& name_space_;
-  Contents contents_;
+  TrashContents contents_;
   bool needs_rebuild_ = false;
   bool is_measuring_ = false;
   uint64_t queued_location_count_ = 0;

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/coverage.h"
+#include "client/client_factory.h"
 #include "shard/trash/trash_index.h"
 #include "simulation/scenarios/trash_fixture.h"
 
@@ -421,7 +422,7 @@ TEST_P(StagedGarbageTest, QuotaLimitsTheLocationsThatAnotherShardQueues) {
 INSTANTIATE_TEST_SUITE_P(DeleteOrReplace, StagedGarbageTest,
                          testing::Combine(testing::Bool(), testing::Bool()));
 
-// A known issue: the quota that queues the locations is not above the creates.
+// The quota that queues the locations is not above the creates.
 TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsThatANestedQuotaQueues) {
   test_.MkdirOnShard("/team/final", 2);
   ASSERT_EQ(test_.Wait(test_.StartOnLoop([](AsyncClient& client, const auto& done) {
@@ -432,12 +433,27 @@ TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsThatANestedQuotaQueues) {
   EnableQueue(24h);
   for (int count = 0; count < 1500; ++count) {
     CreateLargeFiles("/team", 1);
-    test_.Wait(test_.StartRename("/team/0", "/team/final/file", /*replace=*/true));
+    if (test_.Wait(test_.StartRename("/team/0", "/team/final/file", /*replace=*/true)) != kOk)
+      break;
     test_.simulator().RunFor(20ms);
   }
-  const ErrorCode create_code = test_.Wait(test_.StartCreate("/other"));
-  ASSERT_THAT(create_code, testing::AnyOf(kOk, kNoSpace));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, kOk), "create_code");
+  EXPECT_EQ(test_.Wait(test_.StartRename("/team/0", "/team/final/file", /*replace=*/true)),
+            kNoSpace);
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/other")), kOk);
+}
+
+TEST_F(QuotaGarbageTest, GarbageShareRefusesOnlyRenamesThatBringLocationsFromOutside) {
+  EnableQueue(24h);
+  ASSERT_EQ(CreateLargeFiles("/outside", 1), 0);
+  test_.Create("/outside/empty");
+  TrashLargeTree("/team/tree", 1);
+  ASSERT_EQ(ReplaceLocations(500), kNoSpace);
+  EXPECT_EQ(test_.Wait(test_.StartRename("/outside/0", "/team/0")), kNoSpace);
+  EXPECT_EQ(test_.Wait(test_.StartRename("/outside", "/team/directory")), kNoSpace);
+  EXPECT_EQ(test_.Wait(test_.StartRename("/outside/empty", "/team/empty")), kOk);
+  EXPECT_EQ(test_.Wait(test_.StartRename("/team/file", "/team/renamed")), kOk);
+  EXPECT_EQ(test_.Wait(test_.StartRename("/team/renamed", "/outside/file")), kOk);
+  EXPECT_EQ(test_.Wait(test_.StartRestore(test_.ListTrash().at(0).id)), kOk);
 }
 
 TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfRemovedTrees) {
@@ -448,7 +464,7 @@ TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfRemovedTrees) {
   EXPECT_EQ(test_.Wait(test_.StartCreate("/other")), kOk);
 }
 
-// A known issue: the shard that queues the locations has no partition below the quota afterwards.
+// The shard that queues the locations has no partition below the quota afterwards.
 TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfRemovedPartitions) {
   test_.MkdirOnShard("/other", 2);
   EnableQueue(24h);
@@ -461,8 +477,11 @@ TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfRemovedPartitions) {
     test_.simulator().RunFor(2s);
     create_code = test_.Wait(test_.StartCreate(fmt::format("/other/{}", count)));
   }
-  ASSERT_THAT(create_code, testing::AnyOf(kOk, kNoSpace));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, kOk), "create_code");
+  EXPECT_EQ(create_code, kOk);
+  EXPECT_EQ(CreateLargeFiles("/team/refused", 1), 1);
+  EnableQueue(0s, /*version=*/2);
+  RunCollector(5s);
+  EXPECT_EQ(CreateLargeFiles("/team/accepted", 1), 0);
 }
 
 TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfPurgedTrees) {
@@ -476,12 +495,97 @@ TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfPurgedTrees) {
   EXPECT_EQ(test_.Wait(test_.StartCreate("/other")), kOk);
 }
 
-// A known issue: no quota counts the trash.
 TEST_F(QuotaGarbageTest, QuotaProtectsTheTrashOfOthers) {
   TrashLargeTree("/other", 100);
   for (int count = 0; count < 100; ++count) TrashLargeTree("/team/tree", 8);
   ASSERT_EQ(ListEvents("tree_purged").at(0).reason(), "a node is short of memory");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ListTrashedPaths(), testing::Contains("/other")), "/other");
+  EXPECT_THAT(ListTrashedPaths(), testing::Contains("/other"));
+}
+
+TEST_F(QuotaGarbageTest, RemovalLoopDuringALongDelayAffectsNoOtherTeam) {
+  EnableQueue(24h);
+  TrashLargeTree("/other", 100);
+  for (int count = 0; count < 150; ++count) {
+    CreateLargeFiles("/team/tree", 8);
+    TrashTree("/team/tree");
+    test_.simulator().RunFor(500ms);
+    ASSERT_EQ(test_.Wait(test_.StartCreate(fmt::format("/probe-{}", count))), kOk) << count;
+  }
+  ASSERT_FALSE(ListEvents("tree_purged").empty());
+  EXPECT_THAT(ListTrashedPaths(), testing::Contains("/other"));
+}
+
+// Shard 2 has no live partition below the quota, and loads its trash from a snapshot.
+TEST_F(QuotaGarbageTest, RestartedNodesKnowTheQuotaOfTrashedPartitions) {
+  test_.MkdirOnShard("/other", 2);
+  TrashLargeTree("/other", 60);
+  while (MeasureFullestNode() < kLimitBytes * 82 / 100) {
+    test_.MkdirOnShard("/team/tree", 2);
+    test_.simulator().RunFor(500ms);
+    TrashLargeTree("/team/tree", 8);
+  }
+  test_.MkdirOnShard("/log", 2);
+  for (int count = 0; count < 60; ++count) {
+    ASSERT_EQ(CreateLargeFiles("/log/tree", 10), 0);
+    ASSERT_EQ(test_.Wait(test_.StartRemoveTree("/log/tree")), kOk);
+  }
+  for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+    cluster->GetMachine(index).Kill();
+    cluster->StartNode(index);
+  }
+  ASSERT_TRUE(cluster->WaitUntilSettled());
+  const size_t tree_count = test_.ListTrash().size();
+  extra_bytes += kLimitBytes * 845 / 1000 - MeasureFullestNode();
+  test_.simulator().RunFor(30s);
+  EXPECT_LT(test_.ListTrash().size(), tree_count);
+  EXPECT_THAT(ListTrashedPaths(), testing::Contains("/other"));
+}
+
+class TrashCredentialTest : public TrashMemoryTest {
+ protected:
+  void SetUp() override {
+    extra_bytes = kLimitBytes * 6 / 10;
+    test_.simulator().RunFor(1s);
+  }
+
+  void UseCredential(const std::string& name) {
+    Process& process = test_.simulator().AddMachine().Start();
+    const Principal principal{name, Role::kAdmin};
+    test_.UseClient(&process.Adopt(CreateAsyncClient(process.GetLoop(),
+                                                     process.CreateClientTransport(principal),
+                                                     {cluster->GetAddresses()}, {})));
+  }
+};
+
+TEST_F(TrashCredentialTest, RemovalLoopPurgesItsOwnOldestTrees) {
+  TrashLargeTree("/other", 100);
+  UseCredential("job");
+  constexpr int kTreeCount = 150;
+  for (int index = 0; index < kTreeCount; ++index) TrashLargeTree(fmt::format("/{}", index), 8);
+  const std::vector<std::string> paths = ListTrashedPaths();
+  ASSERT_THAT(paths.size(), testing::AllOf(testing::Gt(50), testing::Lt(kTreeCount)));
+  std::vector<std::string> expected_paths = {"/other"};
+  for (size_t index = kTreeCount + 1 - paths.size(); index < kTreeCount; ++index) {
+    expected_paths.push_back(fmt::format("/{}", index));
+  }
+  EXPECT_EQ(paths, expected_paths);
+}
+
+TEST_F(TrashCredentialTest, LoopWithLargeTreesSparesTheSmallTreesOfOthers) {
+  for (int count = 0; count < 10; ++count) TrashLargeTree("/other", 15);
+  UseCredential("job");
+  for (int count = 0; count < 4; ++count) TrashLargeTree("/large", 500);
+  ASSERT_FALSE(ListEvents("tree_purged").empty());
+  EXPECT_EQ(std::ranges::count(ListTrashedPaths(), "/other"), 10);
+}
+
+TEST_F(TrashCredentialTest, AgeDecidesBetweenSimilarShares) {
+  for (const std::string path : {"/first", "/second"}) TrashLargeTree(path, 160);
+  UseCredential("user");
+  TrashLargeTree("/large", 450);
+  extra_bytes += kLimitBytes * 845 / 1000 - MeasureFullestNode();
+  test_.simulator().RunFor(30s);
+  EXPECT_THAT(ListTrashedPaths(), ElementsAre("/second", "/large"));
 }
 
 // A known issue: a purge is a write, so it needs the shard's leader. Creates have only a reserve.

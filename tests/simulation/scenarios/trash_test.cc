@@ -191,5 +191,20 @@ TEST_F(TrashPartitionTest, OldestTreeIsPurgedAtThePartitionLimit) {
   EXPECT_THAT(ListTrashedPaths(), ElementsAre("/second", "/third"));
 }
 
+TEST_F(TrashPartitionTest, PartitionLimitPurgesTheQuotaWithMostPartitions) {
+  TrashFragments("/other", kMaxTrashPartitionCount / 4);
+  test_.Mkdir("/team");
+  ASSERT_EQ(test_.Wait(test_.StartOnLoop([](AsyncClient& client, const auto& done) {
+    client.SetQuota("/team", {.entry_count = 10},
+                    [done](const auto& quota) { done(quota.code()); });
+  })),
+            kOk);
+  for (const std::string path : {"/team/first", "/team/second"}) {
+    TrashFragments(path, kMaxTrashPartitionCount * 2 / 5);
+  }
+  test_.simulator().RunFor(2s);
+  EXPECT_THAT(ListTrashedPaths(), ElementsAre("/other", "/team/second"));
+}
+
 }  // namespace
 }  // namespace ridgeway::simulation

@@ -21,7 +21,7 @@ TEST(GarbageAttributionTest, SweptCandidatesKeepTheirDirectories) {
     while (file.locations.size() < directory) file.locations.push_back({1, file.locations.size()});
     const ReleaseTracker releases(state);
     store.QueueLocations(file, {});
-    releases.AttributeReleases(directory);
+    releases.AttributeReleases({.directory = directory, .quota = 1});
     EXPECT_EQ(count_locations(directory), directory);
   }
   const ReleaseTracker releases(state);
@@ -30,6 +30,7 @@ TEST(GarbageAttributionTest, SweptCandidatesKeepTheirDirectories) {
   releases.AttributeSweptCandidates();
   EXPECT_EQ(count_locations(100), 50);
   EXPECT_EQ(count_locations(300), 150);
+  EXPECT_EQ(state.garbage_attribution.ListQuotaBytes().at(1), 200 * kTypicalGarbageLocationBytes);
   store.RemoveQueuedLocations(0, 200);
   state.garbage_attribution.RemoveCollected(store.garbage_queue().header());
   EXPECT_TRUE(state.garbage_attribution.empty());

@@ -3,14 +3,9 @@
 import errno
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 import ridgeway
 
 MAX_PARTITION_COUNT = 3072
-
-
-class SealRefusedError(Exception):
-    pass
 
 
 def try_seal_new_directory(client, path):
@@ -23,7 +18,6 @@ def try_seal_new_directory(client, path):
     return True
 
 
-@pytest.mark.xfail(strict=True, raises=SealRefusedError, reason="no quota counts seals")
 def test_seals_of_one_team_leave_partitions_for_others(create_cluster):
     cluster = create_cluster(node_count=1)
     with ridgeway.Client(cluster.config_path, timeout=60) as client:
@@ -33,5 +27,8 @@ def test_seals_of_one_team_leave_partitions_for_others(create_cluster):
         with ThreadPoolExecutor(16) as executor:
             list(executor.map(lambda index: try_seal_new_directory(client, f"/first/{index}"),
                               range(MAX_PARTITION_COUNT)))
-        if not try_seal_new_directory(client, "/second/version"):
-            raise SealRefusedError
+        assert not try_seal_new_directory(client, "/first/version")
+        assert try_seal_new_directory(client, "/second/version")
+        # A second full team leaves partitions too.
+        assert not all(try_seal_new_directory(client, f"/second/{index}") for index in range(200))
+        assert try_seal_new_directory(client, "/without-quota")
