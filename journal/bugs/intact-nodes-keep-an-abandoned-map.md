@@ -15,6 +15,6 @@ The check of a revocation by another history had the same mistake, so such a nod
 
 `recover-shard 0` refuses while nodes with both maps run, and its message could advise to stop the witness. The message and the manual now say which nodes to stop.
 
-**Still open.** A recovery through a fork that names a quorum of the intact controller as lost has the same evidence, so the other intact nodes follow it. They keep their files.
+**Still open.** A recovery through a fork that names a quorum of the intact controller as lost has the same evidence, so intact nodes that [start afterwards](running-nodes-follow-a-recovered-fork.md) follow it. They keep their files.
 
 **Tests.** `WitnessProcedureTest`, `MapAdoptionTest`, and three in `ReplacedVotersForkTest`. One checks that no intact node follows a recovered fork, and one is the expected failure.

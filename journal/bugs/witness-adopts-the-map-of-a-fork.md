@@ -8,4 +8,4 @@ was replaced, and the empty node joined the fork. `recover-shard 0` from the wit
 **Fix.** A node with a diverged replica, or with a replica of the controller that has no leader, adopts only the map of a recovered controller. The first condition alone was not enough:
 the tester restarted the witness while the fork's voters were down, so that it did not know of its divergence.
 
-**Test.** `MapAdoptionTest.WitnessKeepsItsMapAfterAnotherReplicaIsReplaced` checks the rule. Only the tester's script has run the whole sequence.
+**Test.** `MapAdoptionTest.WitnessKeepsItsMapAfterAnotherReplicaIsReplaced` checks the rule. `FiveVoterWitnessTest` runs the sequence in the simulator.

@@ -18,7 +18,7 @@ And the voters of the fork can themselves have fetched the lost map, so that onl
 
 **Cost.** Nothing without a conflict. During one, each node also sends its lineage to the controller's replicas once a second. A node that sees part of the evidence downloads the other map once a second until it has all.
 
-**What remains.** A recovery through a fork that names a quorum of the intact controller as lost takes the other intact nodes along. To them it looks like a recovery from a witness. They keep their files.
+**What remains.** A recovery through a fork that names a quorum of the intact controller as lost takes along the nodes that [start afterwards](../bugs/running-nodes-follow-a-recovered-fork.md). To them it looks like a recovery from a witness. They keep their files.
 `admin remove` of a witness is no evidence, so an empty node must start at its address. Nodes of release 0.3.0 adopt nothing without a recovery.
-A node judges by the replicas in its own map. A model as tester showed that a stale one lets a returning node adopt a fork's map while the intact nodes are unreachable; the procedure for a fork ends that.
+A node judges by the replicas in its own map. That may be stale, so it first [asks all members](../bugs/stale-node-adopts-the-map-of-a-fork.md).
 [A possible witness](../bugs/witness-adopts-the-map-of-a-fork.md) adopts nothing without a recovery.

@@ -74,7 +74,9 @@ NodeId NodeTracker::AdmitNode(const pb::JoinRequest& request) {
   for (const auto& [id, node] : nodes) {
     if (node.join_token() == request.token()) return id;
   }
-  const NodeId id = editor_.map().GetNextNodeId();
+  // Boots, votes and memberships name a node by its id alone, so the new one would take the place
+  // of the node that another history has given that id.
+  const NodeId id = std::max(editor_.map().GetNextNodeId(), highest_foreign_node_ + 1);
   pb::NodeRecord node;
   node.set_id(id);
   node.set_address(request.address());
@@ -137,7 +139,9 @@ bool NodeTracker::AcceptReport(pb::NodeReport report) {
   groups.erase(std::remove_if(groups.begin(), groups.end(),
                               std::bind_front(&NodeTracker::IsFromOtherHistory, this)),
                groups.end());
-  RestoreErasedRecord(report.node());
+  highest_foreign_node_ = std::max(highest_foreign_node_, report.highest_foreign_node());
+  // A node of another history may have an id that AdmitNode has skipped.
+  if (report.conflicting_map_addresses().empty()) RestoreErasedRecord(report.node());
   const pb::NodeRecord* node = editor_.map().FindNode(report.node());
   if (node == nullptr || node->is_revoked() || IsOvertaken(report)) return false;
   last_sequences_[report.node()] = report.sequence();

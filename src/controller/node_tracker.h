@@ -71,7 +71,8 @@ class NodeTracker {
   ReportTable reports_;
   std::map<NodeId, TimePoint> last_heard_;
   std::map<NodeId, uint64_t> last_sequences_;
-  TimePoint listening_since_;  // Silence before this time says nothing about a node.
+  NodeId highest_foreign_node_ = kNoNode;  // Of all reports.
+  TimePoint listening_since_;              // Silence before this time says nothing about a node.
   TimePoint last_check_;
   TimePoint last_change_;
 };

@@ -112,7 +112,8 @@ class ClusterMember final : private PeerMessenger::Handler {
        .has_leaderless_controller_replica =
            [this] { return replicas_.FindLeader(kControllerGroup) == kNoNode; },
        .record_event = [this](pb::Event event) { admin_events_.RecordEvent(std::move(event)); },
-       .reset_controller_leader = [this] { ResetControllerLeader(); }}};
+       .reset_controller_leader = [this] { ResetControllerLeader(); },
+       .fetch_map = [this](const Address& peer) { FetchMapFrom(peer); }}};
   MapRelay relay_;
   RouteAnnouncer announcer_{runtime_.loop, messenger_, copy_};
   RelayRouter router_;

@@ -31,6 +31,7 @@ void DuplicateDetector::HandleRefusedMessage(NodeId peer, const Address& refused
 void DuplicateDetector::HandleConflict(NodeId witness, const pb::AddressConflict& conflict) {
   if (conflict.node() != messenger_.local_node()) return;
   replicas_.host().CheckDiskEvidence(witness, conflict.disk_evidence());
+  disk_evidence_ = conflict.disk_evidence();
   if (loop_.Now() >= next_warning_time_) {
     next_warning_time_ = loop_.Now() + kWarningInterval;
     spdlog::warn("event=address_conflict node={} witness={} other_address={}", conflict.node(),
@@ -70,6 +71,8 @@ void DuplicateDetector::HandleProbeReply(NodeId sender, const pb::NodeMessage& m
     const Result<Address> address = Address::Parse(reply.refused_address());
     if (address.ok()) messenger_.SendNodeMessage(*address, message);
   } else if (probe_token_ != 0 && reply.token() == probe_token_) {
+    // The echo is late, and the other process is the one that exits.
+    if (replicas_.host().HasSupersededBoots(disk_evidence_)) return;
     options_.on_fatal_error(
         Status(ErrorCode::kInvalidArgument,
                fmt::format("node {} already runs at {} with a copy of this data directory; to run "

@@ -8,7 +8,7 @@ namespace ridgeway {
 
 // Stops a process that has started with the id of a running node, before it supersedes that node.
 // A peer that refuses its messages relays its probe to the other process, and it exits only if
-// that one answers.
+// that one answers before it is superseded.
 class DuplicateDetector {
  public:
   DuplicateDetector(EventLoop& loop, const NodeOptions& options, PeerMessenger& messenger,
@@ -34,6 +34,7 @@ class DuplicateDetector {
   LocalReplicas& replicas_;
   EventSender& events_;
   uint64_t probe_token_ = 0;
+  std::string disk_evidence_;  // Of the last conflict. It has the boot of the other process.
   TimePoint probe_deadline_;
   TimePoint next_conflict_time_;
   TimePoint next_warning_time_;

@@ -120,6 +120,12 @@ class Host {
   virtual std::string EncodeDiskEvidence(NodeId peer) const = 0;
   virtual void CheckDiskEvidence(NodeId witness, std::string_view evidence) = 0;
 
+  // True if this process has superseded the boots of `evidence`, so that their process will exit.
+  virtual bool HasSupersededBoots(std::string_view evidence) const = 0;
+
+  // Returns the highest id of the peers whose boots this node has recorded, or kNoNode.
+  virtual NodeId GetHighestWitnessedPeer() const = 0;
+
   // Asks `peer` whether the local replica is still a member; if not, OnReplicaRemoved follows. A
   // replica asks the members that it knows by itself. This is for one that has outlived them all.
   virtual void QueryMembership(GroupId id, NodeId peer) = 0;

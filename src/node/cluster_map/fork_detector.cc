@@ -56,6 +56,7 @@ void ForkDetector::HandleMessage(std::string_view body) {
   if (!message.is_reply()) SendLineage(*address, /*is_reply=*/true);
   if (const auto reply = query_replies_.find(*address); reply != query_replies_.end())
     reply->second = message.lineage();
+  if (survey_.IsRunning()) AnswerSurvey(*address, message);
   UpdateLogConflicts(*address, message);
   CompareLineage(*address, std::move(message));
 }
@@ -180,18 +181,57 @@ ForkDetector::Revocation ForkDetector::CheckRevocation(NodeId sender,
   return Revocation::kIgnored;
 }
 
-bool ForkDetector::MayAdoptMap(const ClusterMap& other_map) const {
+void ForkDetector::RecordControllerReply(uint64_t map_version, uint64_t term) {
+  const uint64_t incarnation = raft::GetIncarnation(term);
+  if (incarnation == raft::GetIncarnation(GetMapTerm(map_, map_.version())) &&
+      !ContradictsLineage(map_, map_version, term)) {
+    reached_incarnation_ = incarnation;
+  }
+}
+
+bool ForkDetector::MayAdoptMap(const ClusterMap& other_map) {
+  const pb::MapLineage lineage = GetLineage(map_);
   const pb::MapLineage other_lineage = GetLineage(other_map);
-  if (!AreLineagesInConflict(GetLineage(map_), other_lineage)) return false;
-  // A witness detects its divergence only when it receives the other history's log.
-  const bool may_be_witness =
-      has_diverged_replica_ || callbacks_.has_leaderless_controller_replica();
+  if (!AreLineagesInConflict(lineage, other_lineage)) return false;
+  // The node has only fetched its map, which thus shows nothing about its own history.
+  const bool belongs_to_other_history =
+      (committed_lineage_ && !AreLineagesInConflict(*committed_lineage_, other_lineage)) ||
+      LacksNode(map_, messenger_.local_node(), GetJoinToken());
+  const bool has_reached_controller =
+      !belongs_to_other_history && reached_incarnation_ == GetIncarnation(lineage);
+  const auto has_other_map = [&](NodeId replica) {
+    const pb::LineageMessage* message = FindConflictMessage(replica);
+    return message != nullptr && !AreLineagesInConflict(message->lineage(), other_lineage);
+  };
   return ridgeway::MayAdoptMap(other_map, map_, messenger_.local_node(), GetJoinToken(),
-                               may_be_witness, [&](NodeId replica) {
-                                 const pb::LineageMessage* message = FindConflictMessage(replica);
-                                 return message != nullptr &&
-                                        !AreLineagesInConflict(message->lineage(), other_lineage);
-                               });
+                               MayBeWitness(), has_reached_controller, has_other_map) &&
+         (belongs_to_other_history || survey_.PollMembers(other_map));
+}
+
+// A witness detects its divergence only when it receives the other history's log.
+bool ForkDetector::MayBeWitness() const {
+  return has_diverged_replica_ || callbacks_.has_leaderless_controller_replica();
+}
+
+void ForkDetector::HandleAdoption() {
+  ForgetCommittedMap();
+  survey_.Reset();
+  reached_incarnation_.reset();
+}
+
+void ForkDetector::AnswerSurvey(const Address& address, const pb::LineageMessage& message) {
+  const bool has_local_history = !AreLineagesInConflict(GetLineage(map_), message.lineage());
+  if (has_local_history && message.lineage().version() > map_.version())
+    return callbacks_.fetch_map(address);
+  survey_.RecordAnswer(address, has_local_history && message.may_be_witness());
+}
+
+NodeId ForkDetector::FindHighestConflictingNode() const {
+  NodeId highest_node = kNoNode;
+  for (const auto& [address, conflict] : conflicts_) {
+    if (conflict.message) highest_node = std::max(highest_node, conflict.message->highest_node());
+  }
+  return highest_node;
 }
 
 // The map of a recovered controller needs no request of its own, since its version is higher.
@@ -253,6 +293,7 @@ pb::LineageMessage ForkDetector::CreateMessage() const {
   if (const pb::NodeRecord* record = map_.FindNode(leader))
     message.set_controller_address(record->address());
   message.set_node(messenger_.local_node());
+  message.set_highest_node(map_.GetNextNodeId() - 1);
   if (const pb::NodeRecord* record = map_.FindNode(messenger_.local_node()))
     message.set_join_token(record->join_token());
   return message;
@@ -263,6 +304,7 @@ void ForkDetector::SendLineage(const Address& address, bool is_reply) {
   pb::LineageMessage message = CreateMessage();
   message.set_is_reply(is_reply);
   message.set_has_log_conflict(has_diverged_replica_);
+  message.set_may_be_witness(MayBeWitness());
   messenger_.SendLineage(address, message);
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "controller/map_lineage.h"
+#include "node/cluster_map/adoption_survey.h"
 #include "node/cluster_map/conflict_file.h"
 #include "node/rpc/peer_messenger.h"
 
@@ -23,6 +24,7 @@ class ForkDetector {
     std::function<void(pb::Event)> record_event;
     // Runs each second during a conflict, in which a controller of either history may answer calls.
     std::function<void()> reset_controller_leader;
+    std::function<void(const Address&)> fetch_map;
   };
 
   enum class Revocation : uint8_t {
@@ -55,7 +57,6 @@ class ForkDetector {
   // On the controller's leader. Returns false if `committed_map` and the node's copy are from
   // different histories. The node then counts as part of the first.
   bool CheckCommittedMap(const ClusterMap& committed_map);
-  void ForgetCommittedMap();  // The node's copy now agrees with it.
 
   // A conflict lasts until a node at its address agrees. Once that has ended one, or the map has
   // removed a conflicting peer, the operator has chosen this history. Each present conflict then
@@ -83,8 +84,18 @@ class ForkDetector {
   // For a revocation notice of `sender`.
   Revocation CheckRevocation(NodeId sender, const pb::RevocationSource& source);
 
-  // For a map of another history. See map_adoption.h.
-  bool MayAdoptMap(const ClusterMap& other_map) const;
+  // For each reply of a controller's leader to a report.
+  void RecordControllerReply(uint64_t map_version, uint64_t term);
+
+  // For a map of another history. See map_adoption.h. Each call advances the AdoptionSurvey.
+  bool MayAdoptMap(const ClusterMap& other_map);
+  void HandleAdoption();
+
+  // That of the local map, unless the node has led the controller of another history.
+  pb::MapLineage GetLocalLineage() const;
+
+  // Returns the highest node id that a conflicting map has issued, or kNoNode.
+  NodeId FindHighestConflictingNode() const;
 
   // Returns a peer if MayAdoptMap may hold for its map, and otherwise kNoNode.
   NodeId SelectAdoptionSource() const;
@@ -101,9 +112,11 @@ class ForkDetector {
 
   // Returns the last message from the address of `node`, if that has confirmed a conflict.
   const pb::LineageMessage* FindConflictMessage(NodeId node) const;
+  void ForgetCommittedMap();  // The node's copy now agrees with it.
   void QueryControllerReplicas();
+  void AnswerSurvey(const Address& address, const pb::LineageMessage& message);
+  bool MayBeWitness() const;
   uint64_t GetJoinToken() const;
-  pb::MapLineage GetLocalLineage() const;
   pb::LineageMessage CreateMessage() const;
   void CompareLineage(const Address& address, pb::LineageMessage message);
   bool IsRemovedPeer(const pb::LineageMessage& message) const;
@@ -131,6 +144,11 @@ class ForkDetector {
   bool has_diverged_replica_ = false;
   NodeId last_member_informed_of_divergence_ = kNoNode;
   std::map<Address, std::optional<pb::MapLineage>> query_replies_;  // Of this round's queries.
+  // Of the last controller of the local history that has answered this process.
+  std::optional<uint64_t> reached_incarnation_;
+  AdoptionSurvey survey_{loop_, messenger_, map_, [this](const Address& address) {
+                           SendLineage(address, /*is_reply=*/false);
+                         }};
   Timer round_timer_{loop_};
 };
 

@@ -18,16 +18,6 @@ const pb::NodeRecord* FindNodeWithToken(const ClusterMap& map, NodeId node, uint
   return record != nullptr && record->join_token() == join_token ? record : nullptr;
 }
 
-// Returns the record in `other_map` of the node that has `id` in `map`.
-const pb::NodeRecord* FindSameNode(const ClusterMap& other_map, const ClusterMap& map, NodeId id) {
-  const pb::NodeRecord* node = map.FindNode(id);
-  return node == nullptr ? nullptr : FindNodeWithToken(other_map, id, node->join_token());
-}
-
-bool IsRemoved(const pb::NodeRecord* node) {
-  return node != nullptr && node->lifecycle() == pb::NodeRecord::REMOVED;
-}
-
 // A removal alone is no evidence, since a fork can remove a node that still runs.
 bool IsReplacedByEmptyNode(const ClusterMap& other_map, const ClusterMap& map, NodeId id) {
   const pb::NodeRecord* node = map.FindNode(id);
@@ -44,6 +34,19 @@ bool IsReplacedByEmptyNode(const ClusterMap& other_map, const ClusterMap& map, N
 
 }  // namespace
 
+const pb::NodeRecord* FindSameNode(const ClusterMap& other_map, const ClusterMap& map, NodeId id) {
+  const pb::NodeRecord* node = map.FindNode(id);
+  return node == nullptr ? nullptr : FindNodeWithToken(other_map, id, node->join_token());
+}
+
+bool IsRemoved(const pb::NodeRecord* node) {
+  return node != nullptr && node->lifecycle() == pb::NodeRecord::REMOVED;
+}
+
+bool IsRecoveredAfter(const ClusterMap& other_map, const ClusterMap& map) {
+  return GetControllerIncarnation(other_map) > GetControllerIncarnation(map);
+}
+
 // A record that the controller has erased and restored has no token.
 bool LacksNode(const ClusterMap& map, NodeId node, uint64_t join_token) {
   const pb::NodeRecord* record = map.FindNode(node);
@@ -51,14 +54,13 @@ bool LacksNode(const ClusterMap& map, NodeId node, uint64_t join_token) {
 }
 
 bool MayAdoptMap(const ClusterMap& other_map, const ClusterMap& map, NodeId local_node,
-                 uint64_t join_token, bool may_be_witness,
+                 uint64_t join_token, bool may_be_witness, bool has_reached_controller,
                  absl::FunctionRef<bool(NodeId replica)> has_other_map) {
   const pb::NodeRecord* other_record = FindNodeWithToken(other_map, local_node, join_token);
   const pb::GroupRecord* controller = map.FindGroup(kControllerGroup);
   const pb::GroupRecord* other_controller = other_map.FindGroup(kControllerGroup);
   if (other_record == nullptr || IsRemoved(other_record) || controller == nullptr ||
-      other_controller == nullptr ||
-      GetControllerIncarnation(other_map) < GetControllerIncarnation(map)) {
+      other_controller == nullptr || IsRecoveredAfter(map, other_map)) {
     return false;
   }
   // The node has joined the other history, and fetched its first map from a seed of this one.
@@ -66,7 +68,7 @@ bool MayAdoptMap(const ClusterMap& other_map, const ClusterMap& map, NodeId loca
 
   const pb::GroupObservation& observed = controller->observed();
   const auto remains = [&](NodeId id) { return !IsRemoved(FindSameNode(other_map, map, id)); };
-  if (GetControllerIncarnation(other_map) > GetControllerIncarnation(map) &&
+  if (IsRecoveredAfter(other_map, map) && !has_reached_controller &&
       !HasReportedQuorum(observed.voters(), observed.replacement(), remains)) {
     return true;
   }

@@ -256,8 +256,10 @@ void MapRelay::AdoptMap(ClusterMap other_map) {
       "event=map_adopted version={} former_version={} message=[the history of the former "
       "cluster map has ended]",
       other_map.version(), GetVersion());
+  // A notice with the adopted lineage would make a member of that history discard its files.
+  messenger_.ClearRevocations();
   InstallSnapshot(std::move(other_map));
-  fork_detector_.ForgetCommittedMap();
+  fork_detector_.HandleAdoption();
 }
 
 void MapRelay::Forward(uint64_t previous_version, NodeId parent) {

@@ -189,6 +189,10 @@ pb::NodeReport Reporter::CreateReport() {
   for (const std::string& address : fork_detector.ListConflictingAddresses()) {
     report.add_conflicting_map_addresses(address);
   }
+  const NodeId highest_node = std::max(fork_detector.FindHighestConflictingNode(),
+                                       dependencies_.replicas.host().GetHighestWitnessedPeer());
+  if (highest_node >= dependencies_.map.GetNextNodeId())
+    report.set_highest_foreign_node(highest_node);
   return report;
 }
 
@@ -288,6 +292,8 @@ void Reporter::HandleReply(const pb::ReportReply& reply, bool was_omitted) {
   // The controller of a fork may have answered. A leader without a delta of its own looks the same.
   dependencies_.map_relay.DetectConflict(reply.map_holder(), reply.map_version(),
                                          reply.controller_term());
+  dependencies_.map_relay.fork_detector().RecordControllerReply(reply.map_version(),
+                                                                reply.controller_term());
   // A new leader may have a report that a relay delayed, and that the last one had overtaken.
   const bool is_new_term =
       std::exchange(controller_term_, reply.controller_term()) != reply.controller_term();

@@ -200,6 +200,11 @@ void PeerMessenger::HandleMovedNodes(const pb::MovedNodes& moved) {
   }
 }
 
+void PeerMessenger::ClearRevocations() {
+  for (auto& [node, known] : addresses_) known.is_revoked = false;
+  revoked_ranges_.clear();
+}
+
 bool PeerMessenger::IsInRevokedRange(NodeId peer) const {
   return std::ranges::any_of(revoked_ranges_, [&](const auto& range) {
     return range.first <= peer && peer <= range.second;

@@ -99,6 +99,7 @@ class PeerMessenger final : public raft::Transport {
   void RevokePeerRange(NodeId first_peer, NodeId last_peer) {
     revoked_ranges_.emplace(first_peer, last_peer);
   }
+  void ClearRevocations();
 
   // Returns the mapped and the current addresses of the peers that are not revoked.
   std::set<std::string> ListPeerAddresses() const;

@@ -255,6 +255,7 @@ bool RollbackDetector::SupersedeBoots(std::string_view evidence) {
     if (!ShowsRollback(witnessed)) continue;
     has_changed = true;
     superseded_boots_.AddBoot(node_, witnessed.nonce);
+    superseded_nonces_.push_back(witnessed.nonce);
     // The recoveries of the new epoch cover all that the boot did.
     AddToHistory({witnessed.nonce, std::numeric_limits<uint64_t>::max()});
   }
@@ -264,6 +265,13 @@ bool RollbackDetector::SupersedeBoots(std::string_view evidence) {
   Save();
   history_sequence_ = save_sequence_;
   return true;
+}
+
+bool RollbackDetector::HasSupersededBoots(std::string_view evidence) const {
+  return !ShowsRollback(evidence) &&
+         std::ranges::any_of(DecodeBoots(evidence), [this](const Boot& witnessed) {
+           return std::ranges::count(superseded_nonces_, witnessed.nonce) > 0;
+         });
 }
 
 bool RollbackDetector::MergeSupersededBoots(std::string_view encoding) {

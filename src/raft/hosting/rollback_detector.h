@@ -87,6 +87,11 @@ class RollbackDetector {
   // shows none until the next rollback. Returns false if there are none.
   bool SupersedeBoots(std::string_view evidence);
 
+  // True if SupersedeBoots has superseded a boot of `evidence` in this boot, and left none.
+  bool HasSupersededBoots(std::string_view evidence) const;
+
+  NodeId GetHighestPeer() const { return peers_.empty() ? kNoNode : peers_.rbegin()->first; }
+
   const SupersededBoots& GetSupersededBoots() const { return superseded_boots_; }
 
   // If `encoding` shows that another process has continued from a copy of this disk, changes the
@@ -159,6 +164,7 @@ class RollbackDetector {
 
   absl::btree_map<NodeId, Peer> peers_;
   SupersededBoots superseded_boots_;
+  std::vector<uint64_t> superseded_nonces_;  // By SupersedeBoots in this boot.
   bool has_unsaved_boots_ = false;
   bool has_unsaved_positions_ = false;
   TimePoint save_time_;

@@ -1,7 +1,5 @@
 // Two processes with one node id, from a data directory and its copy.
 
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "simulation/cluster/cluster_fixture.h"
@@ -176,12 +174,11 @@ TEST_P(DuplicateNodeTest, PeerWithAnExpiredPinDoesNotStopTheRunningProcess) {
   EXPECT_TRUE(GetMachine(copy_).IsRunning());
 }
 
-// A known issue: the original supersedes the copy after 240 ms, and a later echo stops it too.
-TEST_P(DuplicateNodeTest, KnownIssueLateProbeReplyStopsBothProcesses) {
-  max_exit_count_ = 2;
+// The original supersedes the copy after 240 ms, and the echo of its probe arrives later.
+TEST_P(DuplicateNodeTest, LateProbeReplyStopsOnlyOneProcess) {
   StartOriginalWhileCopyIsStalled(600ms);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_TRUE(GetMachine(original_).IsRunning() || GetMachine(copy_).IsRunning()), "IsRunning");
+  EXPECT_NE(GetMachine(original_).IsRunning(), GetMachine(copy_).IsRunning());
+  EXPECT_EQ(CountMajorities({0, 1, original_}, {2, 3, copy_}), 1);
 }
 
 TEST_P(DuplicateNodeTest, RefusedOriginalDoesNotTrustAVoterThatMissedTheMove) {

@@ -153,8 +153,7 @@ TEST_P(ForkRestartTest, RecoveryOfAShardOnTheForkDeletesNoIntactLog) {
   ExpectIntactHistoryAfterForkStops();
 }
 
-// An expected failure, for the known issues in README.md.
-TEST_P(ForkRestartTest, KnownIssueForkThatReissuesTheIdOfAnIntactNodeLeavesItsDiskTrusted) {
+TEST_P(ForkRestartTest, ForkDoesNotReissueTheIdOfAnIntactNodeThatHasReachedIt) {
   WaitForGrowth();
   const size_t index_of_node_2 = GetIndex(2);
   const size_t other_index = GetIndex(3);
@@ -169,9 +168,10 @@ TEST_P(ForkRestartTest, KnownIssueForkThatReissuesTheIdOfAnIntactNodeLeavesItsDi
   simulator_.RunFor(10s);
   simulator_.GetNetwork().Heal();
   StartIntactNodes(1ms);
+  EXPECT_NE(GetId(joined_index), 2);
   for (const size_t index : {size_t{0}, joined_index}) cluster_->GetMachine(index).Kill();
   ReplaceClient();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Lookup("/data/0"), ErrorCode::kOk), "Lookup");
+  EXPECT_EQ(Lookup("/data/0"), ErrorCode::kOk);
 }
 
 class ForkRecoveryTest : public ForkRestartTest {
@@ -245,6 +245,16 @@ TEST_P(ForkRecoveryTest, NodeThatAnotherHistoryNamesAsLostExitsAndKeepsItsFiles)
   ASSERT_NE(cluster_->FindMember(0), nullptr);
   EXPECT_EQ(GetId(0), fork_id);
   cluster_.reset();  // TearDown would report the fatal error.
+}
+
+// An expected failure, for the known issues in README.md. To this node, it is the recovery of
+// RecoveryOfTheControllerOnTheForkRevokesNoIntactNode.
+TEST_P(ForkRecoveryTest, KnownIssueNodeThatJoinedAForkExitsAfterARecovery) {
+  const size_t joined_index = StartForkOfTwoNodes();
+  StartIntactNodes(1ms);
+  RecoverController(1, {0, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster_->GetMachine(joined_index).IsRunning()),
+                          "IsRunning");
 }
 
 class ForkRecoveryBeforeUpgradeTest : public ForkRecoveryTest {
@@ -479,10 +489,16 @@ class ReplacedVotersForkTest : public ClusterFixture {
                   }});
   }
 
-  void ReplaceVoters(const pb::GroupStatus& group) {
+  // The node at `absent_index` stops with a map that is later than the voters' images.
+  void ReplaceVoters(const pb::GroupStatus& group, std::optional<size_t> absent_index = {}) {
     for (const NodeId node : group.replicas())
       images_[GetIndex(node)] = cluster_->GetMachine(GetIndex(node)).GetDisk().CopyImage();
     FillAllShards("/data");
+    if (absent_index) {
+      simulator_.RunFor(10s);
+      cluster_->GetMachine(*absent_index).Kill();
+      simulator_.RunFor(30s);
+    }
     for (const auto& [index, image] : images_) {
       cluster_->GetMachine(index).LosePower();
       simulator_.RunFor(30s);
@@ -491,6 +507,16 @@ class ReplacedVotersForkTest : public ClusterFixture {
 
   // The stopped node at `absent_index` starts on the side of the fork.
   void StartFork(Duration clock_offset = {}, std::optional<size_t> absent_index = {}) {
+    PrepareFork(clock_offset, absent_index);
+    if (absent_index) cluster_->StartNode(*absent_index);
+    for (const auto& [index, image] : images_) cluster_->StartNode(index);
+    simulator_.RunFor(5s);
+    simulator_.GetNetwork().Heal();
+    simulator_.RunFor(10s);
+  }
+
+  // Rolls the former voters back, and partitions them and `absent_index` from the other nodes.
+  void PrepareFork(Duration clock_offset, std::optional<size_t> absent_index) {
     std::vector<Address> fork_addresses;
     std::vector<Address> intact_addresses = cluster_->GetAddresses();
     for (const auto& [index, image] : images_) {
@@ -504,11 +530,45 @@ class ReplacedVotersForkTest : public ClusterFixture {
       std::erase(intact_addresses, fork_addresses.emplace_back(address));
     }
     simulator_.GetNetwork().Partition(fork_addresses, intact_addresses);
-    if (absent_index) cluster_->StartNode(*absent_index);
-    for (const auto& [index, image] : images_) cluster_->StartNode(index);
-    simulator_.RunFor(5s);
-    simulator_.GetNetwork().Heal();
+  }
+
+  size_t SelectNodeOutsideController() {
+    const pb::GroupStatus controller = GetStatus().controller();
+    size_t index = 0;
+    while (std::ranges::count(controller.replicas(), GetId(index)) > 0) ++index;
+    return index;
+  }
+
+  // Returns the index of a stopped node that has missed the replacement of the controller's voters.
+  // It and the running fork of those voters are partitioned from the other nodes.
+  size_t StartForkBesideStaleNode() {
+    const size_t stale_index = SelectNodeOutsideController();
+    ReplaceVoters(GetStatus().controller(), stale_index);
+    PrepareFork(/*clock_offset=*/0s, stale_index);
+    for (const auto& [index, image] : images_) {
+      cluster_->StartNode(index);
+      seeds_.push_back(cluster_->GetMachine(index).GetAddress());
+    }
     simulator_.RunFor(10s);
+    return stale_index;
+  }
+
+  void ExpectStaleNodeToKeepItsHistory(size_t stale_index) {
+    const auto has_conflict_with_fork = [&] {
+      const auto get_lineage = [this](size_t index) {
+        return GetLineage(cluster_->FindMember(index)->map_copy().map());
+      };
+      return AreLineagesInConflict(get_lineage(stale_index), get_lineage(images_.begin()->first));
+    };
+    cluster_->StartNode(stale_index);
+    ASSERT_TRUE(has_conflict_with_fork());
+    const uint64_t stale_version = cluster_->FindMember(stale_index)->map_copy().map().version();
+    simulator_.RunFor(30s);
+    EXPECT_TRUE(has_conflict_with_fork());
+    simulator_.GetNetwork().Heal();
+    simulator_.RunFor(30s);
+    EXPECT_TRUE(has_conflict_with_fork());
+    EXPECT_GT(cluster_->FindMember(stale_index)->map_copy().map().version(), stale_version);
   }
 
   // Names `lost_nodes` and the other voters of the fork as lost, and stops them.
@@ -605,19 +665,89 @@ TEST_P(ReplacedVotersForkTest, NoIntactNodeAdoptsTheMapOfARecoveredFork) {
   EXPECT_EQ(CountIntactNodesWithRecoveredMap(), 0);
 }
 
-// An expected failure, for the known issues in README.md.
-TEST_P(ReplacedVotersForkTest, KnownIssueNoNodeFollowsAForkThatNamesTheIntactControllerAsLost) {
+TEST_P(ReplacedVotersForkTest, NoRunningNodeFollowsAForkThatNamesTheIntactControllerAsLost) {
   ReplaceVoters(GetStatus().controller());
   const pb::GroupStatus controller = GetStatus().controller();
   StartFork();
   RecoverControllerOfFork({controller.replicas().begin(), controller.replicas().end()});
+  EXPECT_EQ(CountIntactNodesWithRecoveredMap(), 0);
+
+  cluster_->GetMachine(images_.begin()->first).Kill();
+  simulator_.RunFor(2s);
+  for (const NodeId node : controller.replicas()) cluster_->StartNode(GetIndex(node));
+  simulator_.RunFor(10s);
+  ReplaceClient();
+  ExpectFilledDirectory("/data");
+}
+
+// An expected failure, for the known issues in README.md. To the restarted node, this is the
+// recovery from a witness.
+TEST_P(ReplacedVotersForkTest, KnownIssueNoRestartedNodeFollowsAForkThatNamesItsControllerAsLost) {
+  ReplaceVoters(GetStatus().controller());
+  const pb::GroupStatus controller = GetStatus().controller();
+  size_t index = 0;
+  while (images_.contains(index) || std::ranges::count(controller.replicas(), GetId(index)) > 0)
+    ++index;
+  StartFork();
+  RecoverControllerOfFork({controller.replicas().begin(), controller.replicas().end()});
+  cluster_->GetMachine(index).Kill();
+  cluster_->StartNode(index);
+  simulator_.RunFor(30s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountIntactNodesWithRecoveredMap(), 0), "CountIntactNodes");
+}
+
+TEST_P(ReplacedVotersForkTest, StaleNodeDoesNotFollowAForkWithAnEmptyNode) {
+  const size_t stale_index = StartForkBesideStaleNode();
+  const size_t emptied_index = images_.rbegin()->first;
+  cluster_->GetMachine(emptied_index).Kill();
+  cluster_->GetMachine(emptied_index).GetDisk().Erase();
+  cluster_->StartNode(emptied_index);
+  simulator_.RunFor(10s);
+  ExpectStaleNodeToKeepItsHistory(stale_index);
+}
+
+TEST_P(ReplacedVotersForkTest, StaleNodeDoesNotFollowARecoveredFork) {
+  const size_t stale_index = StartForkBesideStaleNode();
+  RecoverControllerOfFork({});
+  ExpectStaleNodeToKeepItsHistory(stale_index);
+}
+
+// The fork's leader probes the nodes that its map has as up, which redirects their calls.
+TEST_P(ReplacedVotersForkTest, NoCommandThroughAnIntactNodeReachesTheControllerOfTheFork) {
+  ReplaceVoters(GetStatus().controller());
+  PrepareFork(/*clock_offset=*/0s, /*absent_index=*/{});
+  for (const auto& [index, image] : images_) cluster_->StartNode(index);
+  const auto has_fork_leader = [this] {
+    return std::ranges::any_of(images_, [this](const auto& item) {
+      ClusterMember* member = cluster_->FindMember(item.first);
+      return member != nullptr && member->replicas().FindLeaderHandler(kControllerGroup) != nullptr;
+    });
+  };
+  ASSERT_TRUE(simulator_.RunUntil(has_fork_leader, 10s));
+  simulator_.GetNetwork().Heal();
+  pb::ControlRequest request;
+  request.mutable_events();
+  for (int round = 0; round < 100; ++round) {
+    for (size_t index = 0; index < cluster_->GetNodeCount(); ++index) {
+      if (images_.contains(index)) continue;
+      const Result<pb::ControlReply> reply = cluster_->ControlAt(index, request);
+      ASSERT_TRUE(reply.ok()) << reply.status().ToString();
+      // Only the intact controller has seen the first of its former voters fail.
+      const std::string former_voter = fmt::format("node {}", GetId(images_.begin()->first));
+      ASSERT_TRUE(std::ranges::any_of(reply->events().events(),
+                                      [&](const pb::Event& event) {
+                                        return event.kind() == "node_down" &&
+                                               event.description() == former_voter;
+                                      }))
+          << "round " << round;
+    }
+    simulator_.RunFor(20ms);
+  }
 }
 
 TEST_P(ReplacedVotersForkTest, NodeThatHasFetchedTheMapOfTheForkReturnsOnceItsVotersAreEmpty) {
   const pb::GroupStatus controller = GetStatus().controller();
-  size_t absent_index = 0;
-  while (std::ranges::count(controller.replicas(), GetId(absent_index)) > 0) ++absent_index;
+  const size_t absent_index = SelectNodeOutsideController();
   const NodeId absent_id = GetId(absent_index);
   cluster_->GetMachine(absent_index).Kill();
   simulator_.RunFor(30s);

@@ -13,15 +13,18 @@ class WitnessProcedureTest : public ClusterFixture {
  protected:
   static constexpr size_t kNodeCount = 5;
 
-  void SetUp() override {
-    StartCluster({.node_count = kNodeCount, .configure_node = [](size_t, NodeOptions& options) {
-                    options.replacement_delay = 1h;
-                  }});
+  void SetUp() override { StartClusterWithData(kNodeCount, /*replica_count=*/3); }
+
+  void StartClusterWithData(size_t node_count, uint32_t replica_count) {
+    StartCluster(
+        {.node_count = node_count,
+         .replica_count = replica_count,
+         .configure_node = [](size_t, NodeOptions& options) { options.replacement_delay = 1h; }});
     FillAllShards("/data");
     simulator_.RunFor(2s);
     const pb::GroupStatus controller = GetStatus().controller();
     witness_index_ = GetIndex(controller.leader());
-    for (size_t index = 0; index < kNodeCount; ++index) {
+    for (size_t index = 0; index < node_count; ++index) {
       ids_.push_back(GetId(index));
       if (index == witness_index_) continue;
       const bool is_voter = std::ranges::count(controller.replicas(), GetId(index)) > 0;
@@ -46,7 +49,8 @@ class WitnessProcedureTest : public ClusterFixture {
   }
 
   // Only the witness's log keeps `change_count` changes of the map. Leaves every node down.
-  void LoseMapChanges(int change_count, bool are_others_running) {
+  void LoseMapChanges(
+      int change_count, bool are_others_running, absl::FunctionRef<void()> change_cluster = [] {}) {
     cluster_->GetMachine(fork_indexes_[1]).Kill();
     if (!are_others_running) KillNodes(other_indexes_);
     const DiskImage image = cluster_->GetMachine(fork_indexes_[0]).GetDisk().CopyImage();
@@ -56,8 +60,10 @@ class WitnessProcedureTest : public ClusterFixture {
       request.mutable_set_balancer()->set_enabled(count % 2 == 1);
       ASSERT_TRUE(cluster_->ControlAt(witness_index_, request).ok());
     }
+    change_cluster();
     simulator_.RunFor(2s);
-    for (size_t index = 0; index < kNodeCount; ++index) cluster_->GetMachine(index).LosePower();
+    for (size_t index = 0; index < cluster_->GetNodeCount(); ++index)
+      cluster_->GetMachine(index).LosePower();
     simulator_.RunFor(2s);
     cluster_->GetMachine(fork_indexes_[0]).GetDisk().RollBack(image);
   }
@@ -158,7 +164,92 @@ TEST_P(WitnessProcedureTest, VotersThatHaveFetchedTheLostMapAdoptTheirOwn) {
   ExpectForkToSettleOnlyWithoutWitness();
 }
 
+TEST_P(WitnessProcedureTest, EmptiedWitnessDoesNotGetTheIdOfANodeThatJoinedTheLostHistory) {
+  size_t joined_index = 0;
+  NodeId joined_id = kNoNode;
+  LoseMapChanges(2, /*are_others_running=*/true, [&] {
+    joined_index = cluster_->AddNode();
+    simulator_.RunFor(10s);
+    joined_id = GetId(joined_index);
+  });
+  StartNodes(fork_indexes_);
+  StartNodes(other_indexes_);
+  StartNodes({joined_index});
+  StartWitness();
+  ReplaceWithEmptyNodes({witness_index_});
+  simulator_.RunFor(60s);
+  EXPECT_NE(GetId(witness_index_), joined_id);
+  ASSERT_THAT(cluster_->GetFatalErrors(), testing::IsEmpty());
+  ReplaceWithEmptyNodes({joined_index});
+  ASSERT_TRUE(cluster_->WaitUntilSettled()) << GetStatus().DebugString();
+  ReplaceClient();
+  ExpectFilledDirectory("/data");
+}
+
+TEST_P(WitnessProcedureTest, RevocationOfTheLostHistoryEndsWithItsMap) {
+  const size_t revoked_index = other_indexes_.back();
+  other_indexes_.pop_back();
+  // The replacement of its replicas would make the other nodes witnesses of their shards.
+  pb::ControlRequest drain;
+  drain.mutable_drain_node()->set_node(ids_[revoked_index]);
+  ASSERT_TRUE(cluster_->Control(drain).ok());
+  simulator_.RunFor(30s);
+  KillNodes({revoked_index});
+  LoseMapChanges(2, /*are_others_running=*/true, [&] {
+    pb::ControlRequest request;
+    request.mutable_revoke_nodes()->add_nodes(ids_[revoked_index]);
+    ASSERT_TRUE(cluster_->ControlAt(witness_index_, request).ok());
+  });
+  StartNodes(fork_indexes_);
+  StartNodes({revoked_index});
+  StartNodes(other_indexes_);
+  StartWitness();
+  ReplaceWithEmptyNodes({witness_index_});
+  simulator_.RunFor(60s);
+  EXPECT_THAT(GetStatus().warnings(), testing::Not(Contains(HasSubstr("conflict"))));
+  KillNodes({revoked_index});
+  StartNodes({revoked_index});
+  ASSERT_THAT(cluster_->GetFatalErrors(), testing::IsEmpty());
+  EXPECT_EQ(GetMapTermAt(other_indexes_[0]), GetMapTermAt(revoked_index));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, WitnessProcedureTest, GetTestSeeds());
+
+// The fork keeps its quorum without the witness and one more voter.
+class FiveVoterWitnessTest : public WitnessProcedureTest {
+ protected:
+  void SetUp() override { StartClusterWithData(/*node_count=*/7, /*replica_count=*/5); }
+};
+
+// The empty node at the address of another voter is no choice against the witness.
+TEST_P(FiveVoterWitnessTest, RevocationOutlastsTheReplacementOfAVoterOfTheFork) {
+  constexpr uint64_t kSerial = 77;
+  std::map<size_t, DiskImage> images;
+  for (const size_t index : fork_indexes_)
+    images[index] = cluster_->GetMachine(index).GetDisk().CopyImage();
+  pb::ControlRequest request;
+  request.mutable_revoke_credential()->set_serial(kSerial);
+  const Result<pb::ControlReply> reply = cluster_->ControlAt(witness_index_, request);
+  ASSERT_TRUE(reply.ok()) << reply.status().ToString();
+  simulator_.RunFor(10s);
+  for (size_t index = 0; index < ids_.size(); ++index) cluster_->GetMachine(index).LosePower();
+  simulator_.RunFor(2s);
+  for (const auto& [index, image] : images) cluster_->GetMachine(index).GetDisk().RollBack(image);
+  StartNodes(fork_indexes_);
+  StartWitness();
+  StartNodes(other_indexes_);
+  ReplaceWithEmptyNodes({fork_indexes_.back()});
+  simulator_.RunFor(30s);
+  KillNodes({witness_index_});
+  StartWitness();
+  simulator_.RunFor(30s);
+  for (const size_t index : {witness_index_, other_indexes_[0], other_indexes_[1]}) {
+    const ClusterMap& map = cluster_->FindMember(index)->map_copy().map();
+    EXPECT_THAT(map.settings().revoked_serials(), Contains(kSerial)) << index;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FiveVoterWitnessTest, GetTestSeeds());
 
 }  // namespace
 }  // namespace ridgeway::simulation

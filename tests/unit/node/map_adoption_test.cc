@@ -51,7 +51,7 @@ class MapAdoptionTest : public testing::Test {
 
   bool MayAdopt(bool may_be_witness = false) const {
     return MayAdoptMap(other_map_, map_, kLocalNode, kLocalToken, may_be_witness,
-                       [](NodeId) { return false; });
+                       /*has_reached_controller=*/false, [](NodeId) { return false; });
   }
 
   ClusterMap map_;
