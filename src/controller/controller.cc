@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/coverage.h"
+#include "controller/map_lineage.h"
 #include "protocol/unknown_fields.h"
 
 namespace ridgeway {
@@ -11,6 +13,10 @@ void Controller::HandleCall(std::string_view request, raft::CallCallback respond
   pb::ControllerRequest parsed;
   if (leader_ == nullptr || !parsed.ParseFromArray(request.data(), request.size())) {
     return respond(Status(ErrorCode::kUnavailable, "not the leader, or a malformed request"));
+  }
+  if (parsed.has_required_lineage() && !ContinuesLineage(state_.map(), parsed.required_lineage())) {
+    RIDGEWAY_COVER("fork.command_of_other_history");
+    return respond(Status(ErrorCode::kUnavailable, "not the leader of the caller's history"));
   }
   leader_->HandleRequest(
       parsed, [this, respond = std::move(respond)](const pb::ControllerReply& reply) mutable {

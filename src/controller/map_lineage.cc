@@ -100,4 +100,9 @@ bool AreLineagesInConflict(const pb::MapLineage& left, const pb::MapLineage& rig
   return false;
 }
 
+bool ContinuesLineage(const ClusterMap& map, const pb::MapLineage& lineage) {
+  return lineage.terms().empty() ||
+         (lineage.version() <= map.version() && !AreLineagesInConflict(GetLineage(map), lineage));
+}
+
 }  // namespace ridgeway

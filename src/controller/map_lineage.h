@@ -35,4 +35,7 @@ bool MayDescendFrom(const ClusterMap& later_map, const ClusterMap& map);
 // either can have the lower version at the branch, the higher term, or the later clock.
 bool AreLineagesInConflict(const pb::MapLineage& left, const pb::MapLineage& right);
 
+// True if `map` is the map that has `lineage`, or may be a descendant of it.
+bool ContinuesLineage(const ClusterMap& map, const pb::MapLineage& lineage);
+
 }  // namespace ridgeway

@@ -521,6 +521,7 @@ NodeMetrics ClusterMember::GetMetrics() const {
 void ClusterMember::CollectSnapshot(uint64_t after_sequence, SnapshotCallback done) {
   pb::ControllerRequest call;
   call.mutable_control()->mutable_events()->set_after_sequence(after_sequence);
+  *call.mutable_required_lineage() = fork_detector_.GetLocalLineage();
   auto collect_reports = [this, done = std::move(done)](
                              const Result<pb::ControllerReply>& reply) mutable {
     pb::EventsReply events = reply.ok() ? reply->control().events() : pb::EventsReply();

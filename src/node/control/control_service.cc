@@ -194,8 +194,8 @@ void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request
     if (!status.ok()) return Respond(origin, key.second, status);
     is_costly ? queries_.Submit(std::move(run)) : run();
   };
-  QueryRevocation(dependencies_.caller, *origin.principal, timeout,
-                  guard_.Wrap(std::move(on_checked)));
+  QueryRevocation(dependencies_.caller, dependencies_.map_relay.fork_detector().GetLocalLineage(),
+                  *origin.principal, timeout, guard_.Wrap(std::move(on_checked)));
 }
 
 void ControlService::OrderShardSteps(const pb::ControlRequest& request, Duration timeout,
@@ -218,8 +218,8 @@ void ControlService::OrderShardSteps(const pb::ControlRequest& request, Duration
     reply.mutable_partition_change()->mutable_routes()->Add(routes.begin(), routes.end());
     done(reply);
   };
-  RunOrderedSteps(loop_, dependencies_.caller, request, timeout, std::move(run_steps),
-                  std::move(add_routes));
+  RunOrderedSteps(loop_, dependencies_.caller, CreateControllerCall(request), timeout,
+                  std::move(run_steps), std::move(add_routes));
 }
 
 void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration timeout,
@@ -399,11 +399,17 @@ void ControlService::ChangePartitions(const pb::ControlRequest& request, Duratio
   }
 }
 
-void ControlService::ForwardToController(const pb::ControlRequest& request, Duration timeout,
-                                         DoneCallback done) {
+pb::ControllerRequest ControlService::CreateControllerCall(
+    const pb::ControlRequest& request) const {
   pb::ControllerRequest call;
   *call.mutable_control() = request;
-  CallController(dependencies_.caller, call, timeout,
+  *call.mutable_required_lineage() = dependencies_.map_relay.fork_detector().GetLocalLineage();
+  return call;
+}
+
+void ControlService::ForwardToController(const pb::ControlRequest& request, Duration timeout,
+                                         DoneCallback done) {
+  CallController(dependencies_.caller, CreateControllerCall(request), timeout,
                  [done = std::move(done)](const Result<pb::ControllerReply>& reply) mutable {
                    if (!reply.ok()) return done(reply.status());
                    done(reply->control());

@@ -68,6 +68,7 @@ class ControlService {
                     DoneCallback done);
   void ReadCut(const pb::CutRequest& request, DoneCallback done);
   void ChangePartitions(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
+  pb::ControllerRequest CreateControllerCall(const pb::ControlRequest& request) const;
   void ForwardToController(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
   void Respond(const ClientOrigin& origin, uint64_t request_id,
                const Result<pb::ControlReply>& result);

@@ -28,11 +28,9 @@ ControlCallback RecordCompletion(raft::GroupCaller& caller, const pb::ChangeStam
 
 }  // namespace
 
-void RunOrderedSteps(EventLoop& loop, raft::GroupCaller& caller, const pb::ControlRequest& request,
+void RunOrderedSteps(EventLoop& loop, raft::GroupCaller& caller, const pb::ControllerRequest& call,
                      Duration timeout, StepRunner run_steps, ControlCallback done) {
-  if (request.stamp().id() == 0) return run_steps({}, timeout, std::move(done));
-  pb::ControllerRequest call;
-  *call.mutable_control() = request;
+  if (call.control().stamp().id() == 0) return run_steps({}, timeout, std::move(done));
   auto on_reply = [&loop, &caller, deadline = loop.Now() + timeout,
                    run_steps = std::move(run_steps),
                    done = std::move(done)](const Result<pb::ControllerReply>& reply) mutable {

@@ -2,7 +2,7 @@
 
 #include <absl/functional/any_invocable.h>
 
-#include "protocol/control.pb.h"
+#include "protocol/controller.pb.h"
 #include "raft/group_caller.h"
 #include "runtime/event_loop.h"
 
@@ -14,10 +14,10 @@ using ControlCallback = absl::AnyInvocable<void(const Result<pb::ControlReply>&)
 using StepRunner =
     absl::AnyInvocable<void(const pb::ChangeStamp& stamp, Duration timeout, ControlCallback done)>;
 
-// Has the controller order `request`, which has ChangeKind::kShardSteps. Calls `run_steps` unless
-// the request lacks a current stamp, or another copy has completed it. In the last case, `done`
-// gets that copy's error or an empty reply.
-void RunOrderedSteps(EventLoop& loop, raft::GroupCaller& caller, const pb::ControlRequest& request,
+// Has the controller order `call.control`, which has ChangeKind::kShardSteps. Calls `run_steps`
+// unless the request lacks a current stamp, or another copy has completed it. In the last case,
+// `done` gets that copy's error or an empty reply.
+void RunOrderedSteps(EventLoop& loop, raft::GroupCaller& caller, const pb::ControllerRequest& call,
                      Duration timeout, StepRunner run_steps, ControlCallback done);
 
 }  // namespace ridgeway

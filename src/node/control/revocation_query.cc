@@ -22,10 +22,12 @@ bool NeedsRevocationQuery(const ClusterMap& map, NodeId local_node,
   return node->lifecycle() == pb::NodeRecord::DRAINING && !HasAnyReplica(map, local_node);
 }
 
-void QueryRevocation(raft::GroupCaller& caller, const Principal& principal, Duration timeout,
+void QueryRevocation(raft::GroupCaller& caller, const pb::MapLineage& lineage,
+                     const Principal& principal, Duration timeout,
                      absl::AnyInvocable<void(const Status&)> done) {
   pb::ControllerRequest request;
   request.mutable_control()->mutable_get_security_state();
+  *request.mutable_required_lineage() = lineage;
   auto on_reply = [serial = principal.serial,
                    done = std::move(done)](const Result<pb::ControllerReply>& reply) mutable {
     if (!reply.ok()) {

@@ -16,7 +16,8 @@ bool NeedsRevocationQuery(const ClusterMap& map, NodeId local_node,
 
 // `done` gets permission_denied if the controller has revoked `principal`, and unavailable if it
 // does not answer.
-void QueryRevocation(raft::GroupCaller& caller, const Principal& principal, Duration timeout,
+void QueryRevocation(raft::GroupCaller& caller, const pb::MapLineage& lineage,
+                     const Principal& principal, Duration timeout,
                      absl::AnyInvocable<void(const Status&)> done);
 
 }  // namespace ridgeway
