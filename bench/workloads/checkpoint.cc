@@ -66,15 +66,22 @@ bool CheckpointMarker::IsMarkerName(std::string_view name) {
   return name.starts_with(kMarkerPrefix);
 }
 
-CreateOptions CheckpointMarker::Encode() const {
+// User attributes would need feature version 6. The offset keeps each location unique.
+CreateOptions CheckpointMarker::Encode(std::string_view path) const {
+  const uint64_t offset = std::hash<std::string_view>()(path) >> 2;
   return {.size = names.count,
-          .locations = {{0, names.digest}, {0, names.in_doubt_count}, {0, next_client}}};
+          .locations = {{0, offset + names.digest},
+                        {1, offset + names.in_doubt_count},
+                        {2, offset + next_client}},
+          .mtime_ns = static_cast<int64_t>(offset)};
 }
 
 std::optional<CheckpointMarker> CheckpointMarker::Decode(const Entry& entry) {
-  const std::vector<Location>& fields = entry.locations;
-  if (fields.size() != 3) return std::nullopt;
-  return CheckpointMarker{{entry.size, fields[0].object, fields[1].object}, fields[2].object};
+  if (entry.locations.size() != 3) return std::nullopt;
+  const auto get_field = [&](size_t index) {
+    return entry.locations[index].object - entry.mtime_ns;
+  };
+  return CheckpointMarker{{entry.size, get_field(0), get_field(1)}, get_field(2)};
 }
 
 void RunCheckpointStep(Generator& generator, const Checkpoint& checkpoint, CheckpointStep step) {

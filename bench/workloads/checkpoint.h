@@ -34,7 +34,7 @@ struct CheckpointMarker {
 
   static bool IsMarkerName(std::string_view name);
 
-  CreateOptions Encode() const;
+  CreateOptions Encode(std::string_view path) const;
   static std::optional<CheckpointMarker> Decode(const Entry& entry);
 };
 

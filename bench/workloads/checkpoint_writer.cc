@@ -97,7 +97,7 @@ void CheckpointWriter::CreateMarkerIfDone() {
   const auto send = [this, path](const CheckpointStep::Completion& complete) {
     const CheckpointMarker marker{names_, generator_.client_range().end};
     generator_.GenerateClient().Create(
-        path, marker.Encode(), [complete](const Result<Entry>& result) {
+        path, marker.Encode(path), [complete](const Result<Entry>& result) {
           // The coordinator can see an attempt in doubt, and rename the directory before this one.
           complete(result.code() == ErrorCode::kNotFound ? ErrorCode::kExists : result.code());
         });

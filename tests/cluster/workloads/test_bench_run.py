@@ -56,6 +56,13 @@ def test_peak_runs_every_class_and_restores_the_namespace(cluster: LocalCluster)
     assert len(export_namespace(cluster, f"/bench-1-{ENTRY_COUNT}")) == ENTRY_COUNT
 
 
+def test_peak_gives_no_location_to_two_files(create_cluster: Any) -> None:
+    cluster = create_cluster(node_count=1)
+    cluster.run("garbage", "enable", "--delay", 3600)
+    run_clean_workload(cluster, "peak")
+    assert cluster.run_json("admin", "check")["ok"]
+
+
 def test_missed_window_is_attributed_to_the_paused_nodes(cluster: LocalCluster,
                                                          tmp_path: Path) -> None:
     pids = [node["pid"] for node in cluster.run_json("status")["nodes"]]
