@@ -121,9 +121,23 @@ Status MarkOwners(Session& session, std::span<const Location> locations) {
   return {};
 }
 
+// The shards skip the files that have no listed location.
+Result<SharedLocations> AddPathsInCluster(Session& session, SharedLocations shared) {
+  LocationFilter filter(shared.listed.size());
+  for (const SharedLocation& item : shared.listed) filter.AddLocation(item.location);
+  const auto walk_owners = [&](OwnerVisitor visit) {
+    return WalkOwners(session, visit, filter.bytes());
+  };
+  RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(session, [&] {
+    for (SharedLocation& item : shared.listed) item.paths.clear();
+    return AddOwnerPaths(walk_owners, {}, shared);
+  }));
+  return shared;
+}
+
 }  // namespace
 
-// A cut that two walks shared could expire during the sort between them.
+// A cut that two walks shared could expire during the count between them.
 Status WalkOwners(Session& session, OwnerVisitor visit, const std::string& filter,
                   bool omits_unshared_files) {
   RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
@@ -150,10 +164,12 @@ Result<SharedLocations> FindSharedLocationsInCluster(Session& session,
     };
     return WalkOwners(session, visit_selected, selection.filter);
   };
-  Result<SharedLocations> shared = SharedLocations();
-  RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(
-      session, [&] { return (shared = FindSharedLocations(walk_owners)).status(); }));
-  return shared;
+  Result<OwnerCounts> counts = OwnerCounts();
+  RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(session, [&] {
+    LocationCounter counter(SharingLimits().run_length);
+    return (counts = CountOwners(walk_owners, {}, counter)).status();
+  }));
+  return AddPathsInCluster(session, std::move(counts->shared));
 }
 
 // A file that gets the mark passes it on to the other owners of its other locations.
@@ -191,27 +207,36 @@ Status MarkOwnersOfSharedLocations(Session& session, const LocationSelection& se
 }
 
 // The backlog is older than the cut, so a file that is deleted meanwhile is in at most one of them.
-Result<QueuedLiveLocations> FindQueuedLiveLocations(Session& session,
-                                                    const GarbageReplies& queues) {
+Result<OwnerCounts> FindLocationConflicts(Session& session) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
   QueueEnds ends;
-  for (const pb::GarbageReply& queue : queues) ends[queue.shard()] = queue.header().next_sequence();
-  RIDGEWAY_ASSIGN_OR_RETURN(entries, ReadBacklog(session, ends));
-  LocationSet& backlog = entries.locations;
-  QueuedLiveLocations queued;
-  if (backlog.empty()) return queued;
-  const auto add_file = [&](std::string_view directory, std::string_view name,
-                            std::span<const Location> locations, bool) {
-    for (const Location& location : locations) {
-      if (backlog.erase({location.object, location.server}) > 0 &&
-          ++queued.count <= SharingLimits().listed_location_count) {
-        queued.listed.emplace_back(location, JoinPath(directory, name));
-      }
-    }
-    return Status();
-  };
-  RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(
-      session, [&] { return WalkOwners(session, add_file, MakeFilter(backlog)); }));
-  return queued;
+  uint64_t backlog_count = 0;
+  for (const pb::GarbageReply& queue : queues) {
+    ends[queue.shard()] = queue.header().next_sequence();
+    backlog_count += queue.header().location_count();
+  }
+  const bool is_enabled = GetNewestSettings(queues).enabled();
+  Result<OwnerCounts> counts = OwnerCounts();
+  if (!is_enabled && backlog_count == 0) return counts;
+  RIDGEWAY_RETURN_IF_ERROR(RetryIfReplicasMove(session, [&] {
+    LocationCounter counter(SharingLimits().run_length);
+    LocationFilter filter(backlog_count);
+    Status status;
+    RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(session, ends, [&](const Location& location) {
+      filter.AddLocation(location);
+      if (status.ok()) status = counter.AddLocation(location, LocationCounter::Holder::kQueueEntry);
+    }));
+    RIDGEWAY_RETURN_IF_ERROR(status);
+    const auto walk_owners = [&](OwnerVisitor visit) {
+      return WalkOwners(session, visit, is_enabled ? "" : filter.bytes());
+    };
+    return (counts = CountOwners(walk_owners, {}, counter)).status();
+  }));
+  if (!is_enabled) counts->shared = {};
+  RIDGEWAY_ASSIGN_OR_RETURN(shared, AddPathsInCluster(session, std::move(counts->shared)));
+  RIDGEWAY_ASSIGN_OR_RETURN(queued, AddPathsInCluster(session, std::move(counts->queued)));
+  std::erase_if(queued.listed, [](const SharedLocation& item) { return item.paths.empty(); });
+  return OwnerCounts{std::move(shared), std::move(queued)};
 }
 
 // A file that is deleted after the cut queues its locations again, beyond `ends`.

@@ -26,17 +26,12 @@ Result<SharedLocations> SearchAndMarkOwners(Session& session,
                                             absl::FunctionRef<Result<SharedLocations>()> search);
 
 // Like SearchAndMarkOwners, but accepts the files that share a location of `selection` without any
-// mark. If no file of `selection` is marked, it reads only the shared files, and sorts nothing.
+// mark. If no file of `selection` is marked, it reads only the shared files, and counts nothing.
 Status MarkOwnersOfSharedLocations(Session& session, const LocationSelection& selection = {});
 
-// The locations that both a garbage queue and a live or trashed file have.
-struct QueuedLiveLocations {
-  uint64_t count = 0;
-  std::vector<std::pair<Location, std::string>> listed;  // The first of them, each with one path.
-};
-
-// Holds the backlog of `queues` in memory. Unless that is empty, reads the whole namespace.
-Result<QueuedLiveLocations> FindQueuedLiveLocations(Session& session, const GarbageReplies& queues);
+// Finds the queued locations of live and trashed files and, if the queue is on, the shared ones. A
+// listed queued location has a path. Reads the whole namespace, unless the queue is off and empty.
+Result<OwnerCounts> FindLocationConflicts(Session& session);
 
 // Removes each location that `is_selected` accepts and that a live or trashed file has from the
 // garbage queues, and prints their number. If a location is queued more than once, as after the

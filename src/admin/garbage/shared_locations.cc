@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "admin/garbage/location_sorter.h"
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
@@ -17,10 +16,12 @@ std::pair<uint32_t, uint64_t> GetSortKey(const Location& location) {
   return {location.server, location.object};
 }
 
+std::pair<uint32_t, uint64_t> GetListedSortKey(const SharedLocation& item) {
+  return GetSortKey(item.location);
+}
+
 // Visits each distinct location of each file, with the file's mark, directory and name.
-Status VisitLocations(
-    OwnerWalker walk_owners,
-    absl::FunctionRef<Status(const Location&, bool, std::string_view, std::string_view)> visit) {
+Status VisitLocations(OwnerWalker walk_owners, const auto& visit) {
   std::vector<Location> distinct;
   return walk_owners([&](std::string_view directory, std::string_view name,
                          std::span<const Location> locations, bool is_marked) {
@@ -34,33 +35,15 @@ Status VisitLocations(
   });
 }
 
-// Leaves the paths empty.
-Result<SharedLocations> CountOwners(OwnerWalker walk_owners, const SharingLimits& limits) {
-  LocationSorter sorter(limits.run_length);
-  RIDGEWAY_RETURN_IF_ERROR(
-      VisitLocations(walk_owners, [&](const Location& location, bool is_marked, auto...) {
-        return sorter.AddLocation(location, is_marked);
-      }));
-  SharedLocations shared;
-  Location current;
-  uint64_t owner_count = 0;
-  uint64_t marked_count = 0;
-  const auto finish_location = [&] {
-    if (owner_count > 1 && marked_count < owner_count) {
-      if (++shared.count <= limits.listed_location_count)
-        shared.listed.push_back({current, owner_count});
-      if (marked_count > 0) shared.partly_marked.push_back(current);
-    }
-    owner_count = marked_count = 0;
-  };
-  RIDGEWAY_RETURN_IF_ERROR(sorter.VisitInOrder([&](const Location& location, bool is_marked) {
-    if (location != current) finish_location();
-    current = location;
-    ++owner_count;
-    marked_count += is_marked;
-  }));
-  finish_location();
-  return shared;
+// Keeps the first `max_count` locations, by server and object, as a heap.
+void AddListedLocation(const Location& location, uint64_t owner_count, size_t max_count,
+                       SharedLocations& shared) {
+  ++shared.count;
+  shared.listed.push_back({location, owner_count});
+  std::ranges::push_heap(shared.listed, {}, GetListedSortKey);
+  if (shared.listed.size() <= max_count) return;
+  std::ranges::pop_heap(shared.listed, {}, GetListedSortKey);
+  shared.listed.pop_back();
 }
 
 }  // namespace
@@ -78,15 +61,36 @@ bool SharedLocations::IsComplete() const {
          });
 }
 
-Result<SharedLocations> FindSharedLocations(OwnerWalker walk_owners, const SharingLimits& limits) {
-  RIDGEWAY_ASSIGN_OR_RETURN(shared, CountOwners(walk_owners, limits));
-  if (shared.empty()) return std::move(shared);
+Result<OwnerCounts> CountOwners(OwnerWalker walk_owners, const SharingLimits& limits,
+                                LocationCounter& counter) {
+  using enum LocationCounter::Holder;
+  RIDGEWAY_RETURN_IF_ERROR(
+      VisitLocations(walk_owners, [&](const Location& location, bool is_marked, auto...) {
+        return counter.AddLocation(location, is_marked ? kMarkedFile : kUnmarkedFile);
+      }));
+  OwnerCounts result;
+  const auto add_location = [&](const Location& location, const LocationCounter::Counts& counts) {
+    if (counts.file_count > 0 && counts.entry_count > 0)
+      AddListedLocation(location, counts.file_count, limits.listed_location_count, result.queued);
+    if (counts.file_count < 2 || counts.marked_count == counts.file_count) return;
+    AddListedLocation(location, counts.file_count, limits.listed_location_count, result.shared);
+    if (counts.marked_count > 0) result.shared.partly_marked.push_back(location);
+  };
+  RIDGEWAY_RETURN_IF_ERROR(counter.VisitRepeatedLocations(add_location));
+  std::ranges::sort(result.shared.listed, {}, GetListedSortKey);
+  std::ranges::sort(result.queued.listed, {}, GetListedSortKey);
+  std::ranges::sort(result.shared.partly_marked, {}, GetSortKey);
+  return result;
+}
+
+Status AddOwnerPaths(OwnerWalker walk_owners, const SharingLimits& limits,
+                     SharedLocations& shared) {
+  if (shared.empty()) return {};
   size_t additional_path_count = 0;
   const auto add_path = [&](const Location& location, bool /*is_marked*/,
                             std::string_view directory, std::string_view name) {
-    const auto found = std::ranges::lower_bound(
-        shared.listed, GetSortKey(location), {},
-        [](const SharedLocation& item) { return GetSortKey(item.location); });
+    const auto found =
+        std::ranges::lower_bound(shared.listed, GetSortKey(location), {}, GetListedSortKey);
     if (found != shared.listed.end() && found->location == location &&
         (found->paths.size() < 2 || ++additional_path_count <= limits.additional_path_count)) {
       found->paths.push_back(JoinPath(directory, name));
@@ -95,7 +99,14 @@ Result<SharedLocations> FindSharedLocations(OwnerWalker walk_owners, const Shari
   };
   RIDGEWAY_RETURN_IF_ERROR(VisitLocations(walk_owners, add_path));
   for (SharedLocation& item : shared.listed) std::ranges::sort(item.paths);
-  return std::move(shared);
+  return {};
+}
+
+Result<SharedLocations> FindSharedLocations(OwnerWalker walk_owners, const SharingLimits& limits) {
+  LocationCounter counter(limits.run_length);
+  RIDGEWAY_ASSIGN_OR_RETURN(counts, CountOwners(walk_owners, limits, counter));
+  RIDGEWAY_RETURN_IF_ERROR(AddOwnerPaths(walk_owners, limits, counts.shared));
+  return std::move(counts.shared);
 }
 
 std::vector<std::string> DescribeSharedLocations(const SharedLocations& shared) {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "admin/garbage/location_counter.h"
 #include "ridgeway/entry.h"
 #include "ridgeway/status.h"
 
@@ -35,7 +36,7 @@ struct SharedLocations {
 struct SharingLimits {
   size_t listed_location_count = 100;
   size_t additional_path_count = 100;   // In all, besides two for each listed location.
-  size_t run_length = size_t{1} << 23;  // See LocationSorter. 104 MiB.
+  size_t run_length = size_t{1} << 23;  // See LocationCounter. 104 MiB.
 };
 
 // Receives the file `name` of the directory with the path `directory`. An error ends the walk.
@@ -45,8 +46,20 @@ using OwnerVisitor = absl::FunctionRef<Status(std::string_view directory, std::s
 // Visits each file of one consistent state once.
 using OwnerWalker = absl::FunctionRef<Status(OwnerVisitor)>;
 
-// Calls `walk_owners` once, and again for the paths if a location is shared. A file that repeats a
-// location is one owner. Beyond `limits`, it takes 48 KiB of memory for each run.
+struct OwnerCounts {
+  SharedLocations shared;
+  SharedLocations queued;  // Those that both a file and a queue entry have.
+};
+
+// Adds the files to `counter`, which may have queue entries. A file that repeats a location is one
+// owner. Leaves the paths empty.
+Result<OwnerCounts> CountOwners(OwnerWalker walk_owners, const SharingLimits& limits,
+                                LocationCounter& counter);
+
+// Calls `walk_owners` unless `shared` is empty. It may skip the files without a listed location.
+Status AddOwnerPaths(OwnerWalker walk_owners, const SharingLimits& limits, SharedLocations& shared);
+
+// Calls CountOwners and AddOwnerPaths.
 Result<SharedLocations> FindSharedLocations(OwnerWalker walk_owners,
                                             const SharingLimits& limits = {});
 

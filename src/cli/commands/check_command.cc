@@ -28,7 +28,7 @@ struct CheckResult {
   ScrubReport scrub;
   // These two are the clients' mistakes, and no damage of the cluster.
   SharedLocations shared;
-  QueuedLiveLocations queued;
+  SharedLocations queued;
 
   bool IsOk() const { return report.problems.empty() && shared.empty() && queued.count == 0; }
 };
@@ -98,8 +98,8 @@ std::string FormatJson(const CheckResult& result) {
   std::ranges::transform(result.shared.listed, std::back_inserter(shared), FormatSharedLocation);
   std::vector<std::string> queued;
   std::ranges::transform(result.queued.listed, std::back_inserter(queued), [](const auto& item) {
-    return fmt::format(R"({{"location": "{}:{}", "path": {}}})", item.first.server,
-                       item.first.object, FormatJsonString(item.second));
+    return fmt::format(R"({{"location": "{}:{}", "path": {}}})", item.location.server,
+                       item.location.object, FormatJsonString(item.paths.front()));
   });
   return fmt::format(
       R"({{"ok": {}, "shard_count": {}, "replica_count": {}, "partition_count": {}, )"
@@ -123,9 +123,9 @@ std::string FormatText(const CheckResult& result) {
   for (const std::string& line : DescribeSharedLocations(result.shared)) {
     text += fmt::format("shared_location: {}\n", line);
   }
-  for (const auto& [location, path] : result.queued.listed) {
+  for (const auto& [location, owner_count, paths] : result.queued.listed) {
     text += fmt::format("queued_location: the garbage queue has the location {}:{} of {}\n",
-                        location.server, location.object, DescribeOwner(path));
+                        location.server, location.object, DescribeOwner(paths.front()));
   }
   if (result.queued.listed.size() < result.queued.count) {
     text += fmt::format("queued_location: it has {} further locations of existing files\n",
@@ -144,12 +144,9 @@ std::string FormatText(const CheckResult& result) {
 }
 
 Status AddLocationFindings(Session& session, CheckResult& result) {
-  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-  RIDGEWAY_ASSIGN_OR_RETURN(queued, FindQueuedLiveLocations(session, queues));
-  result.queued = std::move(queued);
-  if (!GetNewestSettings(queues).enabled()) return {};
-  RIDGEWAY_ASSIGN_OR_RETURN(shared, FindSharedLocationsInCluster(session));
-  result.shared = std::move(shared);
+  RIDGEWAY_ASSIGN_OR_RETURN(conflicts, FindLocationConflicts(session));
+  result.shared = std::move(conflicts.shared);
+  result.queued = std::move(conflicts.queued);
   return {};
 }
 

@@ -64,6 +64,20 @@ TEST(SharedLocationsTest, CountsOnlyLocationsWithAnUnmarkedOwner) {
   EXPECT_THAT(shared->partly_marked, ElementsAre(Location{7, 2}));
 }
 
+TEST(SharedLocationsTest, FindsQueuedLocationsOfFilesBeyondTheBuffer) {
+  const SharingLimits limits{.listed_location_count = 1, .run_length = 2048};
+  LocationCounter counter(limits.run_length);
+  for (uint64_t index = 0; index < 20'000; ++index)
+    ASSERT_TRUE(counter.AddLocation({7, index / 2}, LocationCounter::Holder::kQueueEntry).ok());
+  const std::vector<Location> locations = {{7, 9'999}, {7, 10'000}, {7, 5}, {8, 5}};
+  const auto walk_owners = [&](OwnerVisitor visit) { return visit("/", "a", locations, false); };
+  const Result<OwnerCounts> counts = CountOwners(walk_owners, limits, counter);
+  EXPECT_TRUE(counts->shared.empty());
+  EXPECT_EQ(counts->queued.count, 2U);
+  EXPECT_THAT(counts->queued.listed,
+              ElementsAre(testing::Field(&SharedLocation::location, Location{7, 5})));
+}
+
 TEST(SharedLocationsTest, CountsWhatExceedsTheLimits) {
   const std::vector<Location> locations = {{7, 1}, {7, 2}, {7, 3}, {7, 4}};
   const Result<SharedLocations> shared =
