@@ -107,6 +107,31 @@ TEST_F(GarbagePacingTest, BusyLeaderPausesItsScanUnlessACommandWaits) {
   test_.simulator().RunFor(10s);  // The reads end.
 }
 
+// The scan of /b takes about 0.12 s, so a verification starts every 6 s, and takes 4 s.
+TEST_F(GarbagePacingTest, DueBacklogOfABusyClusterStaysBelowTwoIntervalsOfReleases) {
+  constexpr uint64_t kReleasesPerSecond = 10 * kFileLocationCount;
+  CreateWideFiles("/b/live", 1000, 7000);
+  OfferLookups(1s, /*rate=*/4500);
+  Objects objects(kFileLocationCount);
+  std::vector<uint64_t> max_counts(3);  // Of the backlog, in each 20 s.
+  for (uint64_t number = 0; number < 200 * max_counts.size(); ++number) {
+    std::iota(objects.begin(), objects.end(), (10'000 + number) * kFileLocationCount);
+    StartCreate("/a/replaced", objects, /*replace=*/true);
+    StartCall([](auto& client, const auto& done) {
+      client.ReadGarbage(100'000, [&client, done](const Result<GarbageBatch>& batch) {
+        batch.ok() ? client.AcknowledgeGarbage(*batch, done) : done(batch);
+      });
+    });
+    OfferLookups(100ms, /*rate=*/4500);
+    max_counts[number / 200] = std::max(max_counts[number / 200], GetHeader(2).location_count());
+  }
+  for (const uint64_t count : max_counts) {
+    EXPECT_GT(count, 5 * kReleasesPerSecond);  // The pacing applies.
+    EXPECT_LT(count, 13 * kReleasesPerSecond);
+  }
+  test_.simulator().RunFor(10s);  // The reads end.
+}
+
 // With the full pauses, the verifications of 16,384 locations drain less than the writes queue.
 TEST_F(GarbagePacingTest, PausesShrinkUntilTheBacklogStopsGrowing) {
   CreateWideFiles("/b/live", 1000, 3000);
