@@ -19,7 +19,7 @@ So a restore whose suspension an operator ended by mistake still completes, and 
 The id travels outside the logged command, and the leader copies it in only from feature version 6 on. Below that version nothing changes, and the 2 s wait of a takeover remains for such restores.
 
 **Not covered.** With all 64 suspensions of a shard in use, `garbage resume` cannot take one over, and searches under the restore's own. The fence then ends only after that search. Restores take at most 49, so this
-needs 15 killed `garbage resume` commands.
+needs 15 killed `garbage resume` commands. That was [fixed later](resume-without-a-free-suspension.md).
 
 ## The last backlog of a disabled queue
 

@@ -150,11 +150,19 @@ Result<bool> RestoreSuspension::TrySuspendWithinLimit() {
 }
 
 Status RestoreSuspension::EndForeignSuspension(Session& session, const std::string& reason) {
-  RestoreSuspension suspension(session, GenerateReason(fmt::format("{}search-", kRestorePrefix)));
+  const std::string search_prefix = fmt::format("{}search-", kRestorePrefix);
+  RestoreSuspension suspension(session, GenerateReason(search_prefix));
   const Result<GarbageReplies> queues = suspension.Suspend();
   if (queues.code() == ErrorCode::kNoSpace) {
-    // Without room for a takeover, no suspension could ever end.
     RIDGEWAY_RETURN_IF_ERROR(suspension.End());
+    // Without room for a takeover, a fence ends only after the search. That is safe only for a
+    // suspension under which nothing is written, so one of those makes room first.
+    RIDGEWAY_ASSIGN_OR_RETURN(full_queues, DescribeGarbageQueues(session));
+    const std::set<std::string> search_reasons = ListSuspensions(full_queues, search_prefix);
+    if (!search_reasons.empty() && !reason.starts_with(search_prefix)) {
+      RIDGEWAY_RETURN_IF_ERROR(EndForeignSuspension(session, *search_reasons.begin()));
+      return EndForeignSuspension(session, reason);
+    }
     suspension = RestoreSuspension(session, reason);
     suspension.covers_foreign_writes_ = true;
     RIDGEWAY_RETURN_IF_ERROR(suspension.Suspend().status());
