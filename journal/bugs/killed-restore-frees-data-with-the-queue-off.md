@@ -16,6 +16,6 @@ leaves the same stale entry for the other.
 **Cost.** As in 0.3.0, those commands read the whole namespace and backlog, and a duplicate makes `garbage enable` refuse or keeps the delivery suspended.
 
 **Open.** A stale entry still arises if a program gives a location a second owner and deletes one. An `import --update` without the admin role left one too, until [that change was undone](import-leaks-moved-location.md).
-An untried fix is that `garbage disable` cancels the locations of existing files, for which it would read the whole namespace.
+`garbage disable` now [cancels the locations of existing files](removal-with-the-queue-off.md).
 
 **Test.** `test_removal_with_the_queue_off_frees_no_file_of_a_killed_restore`.

@@ -278,6 +278,12 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
   const RestoreSource& source = *comparison.verified.source;
   RestoredLocations& locations = comparison.locations;
 
+  guard.SetBackupWalker([&](BackupFileVisitor visit) {
+    const auto visit_record = [&](const EntryRecord& record) {
+      return visit(record.path, record.locations);
+    };
+    return VerifyScope(backup, scope, request.import.thread_count, visit_record).status();
+  });
   const auto restore_entries = [&]() -> Status {
     RIDGEWAY_RETURN_IF_ERROR(RecordRestoreEvent(session, backup.path(), scope));
     if (is_whole_backup && step.is_first())

@@ -6,7 +6,6 @@
 #include "admin/garbage/restore_guard.h"
 #include "base/check.h"
 #include "base/errors.h"
-#include "protocol/garbage_messages.h"
 #include "transfer/location_states.h"
 
 namespace ridgeway {
@@ -15,7 +14,6 @@ namespace {
 // Below it, a later request may reach a node that refuses pb::GarbageRequest.is_restricted.
 constexpr uint32_t kRestrictedRequestFeatureVersion = 7;
 
-// An acknowledgement moves a location from the first list to the second, so none is missed.
 Status CheckNoLocationWasDelivered(Session& session, LocationStates& locations,
                                    std::string_view outcome) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
@@ -24,16 +22,7 @@ Status CheckNoLocationWasDelivered(Session& session, LocationStates& locations,
     if (locations.AddHazard(location, LocationHazard::kDelivered) && !delivered)
       delivered = location;
   };
-  for (const pb::GarbageReply& queue : queues) {
-    if (queue.header().deliverable_end() == 0) continue;
-    RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(
-        session, {{queue.shard(), queue.header().deliverable_end()}}, check_location));
-    pb::GarbageRequest request;
-    request.set_shard(queue.shard());
-    request.set_list_freed(true);
-    RIDGEWAY_ASSIGN_OR_RETURN(reply, SendToShard(session, request));
-    std::ranges::for_each(ToLocations(reply.locations()), check_location);
-  }
+  RIDGEWAY_RETURN_IF_ERROR(VisitDeliveredLocations(session, queues, check_location));
   if (!delivered) return {};
   return MakeArgumentError(
       "the input has the location {}:{}, which the garbage queue has delivered, so its data may "
@@ -68,7 +57,8 @@ Result<GuardKind> ChooseGarbageGuard(Session& session) {
                              std::ranges::any_of(*queues, [](const pb::GarbageReply& queue) {
                                return MayDeliverLocations(queue) ||
                                       queue.header().deliverable_end() > 0 ||
-                                      queue.candidate_count() > 0;
+                                      queue.candidate_count() > 0 ||
+                                      queue.header().settings().inherited_release_time_us() != 0;
                              });
   if (!may_free_data && std::ranges::none_of(*queues, &pb::GarbageReply::may_have_shared_files))
     return GuardKind::kNone;

@@ -1,10 +1,14 @@
 #include "admin/garbage/freed_data_check.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/injected_bug.h"
+#include "base/path.h"
+#include "protocol/garbage_messages.h"
 #include "runtime/cluster_time.h"
 
 namespace ridgeway {
@@ -65,6 +69,18 @@ Status CheckNothingWasDelivered(const pb::GarbagePositions& positions, const Gar
   return {};
 }
 
+// `next_sequence - location_count` counts the entries that have left a queue.
+bool MayHaveForgottenDelivery(const pb::GarbagePositions& positions,
+                              const pb::GarbageReply& queue) {
+  const pb::GarbageQueueHeader& header = queue.header();
+  const uint64_t backlog_count = GetShardValue(positions.location_counts(), queue.shard());
+  const uint64_t earlier_removed_count =
+      GetShardValue(positions.next_sequences(), queue.shard()) - backlog_count;
+  return backlog_count > kMaxFreedLocationCount &&
+         header.next_sequence() - header.location_count() >
+             earlier_removed_count + kMaxFreedLocationCount;
+}
+
 }  // namespace
 
 pb::GarbagePositions MakeGarbagePositions(const GarbageReplies& queues) {
@@ -74,6 +90,8 @@ pb::GarbagePositions MakeGarbagePositions(const GarbageReplies& queues) {
     if (queue.error() != 0) continue;
     (*positions.mutable_next_sequences())[queue.shard()] = queue.header().next_sequence();
     (*positions.mutable_incarnations())[queue.shard()] = queue.incarnation();
+    (*positions.mutable_deliverable_ends())[queue.shard()] = queue.header().deliverable_end();
+    (*positions.mutable_location_counts())[queue.shard()] = queue.header().location_count();
     if (queue.wall_time_us() == 0) continue;
     if (positions.wall_time_us() == 0 || queue.wall_time_us() < positions.wall_time_us()) {
       positions.set_wall_time_us(queue.wall_time_us());
@@ -116,6 +134,46 @@ Status CheckNoDataWasFreed(const pb::GarbagePositions& positions, const GarbageR
         CheckSettingsAreKnown(positions, settings.inherited_version(), "the earlier cluster"));
   }
   return CheckNothingWasDelivered(positions, queues, is_same_cluster);
+}
+
+Status CheckDeliveriesOfEarlierBacklog(Session& session, const pb::GarbagePositions& positions,
+                                       const BackupWalker& walk_backup) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  const pb::GarbageSettings settings = GetNewestSettings(queues);
+  const uint64_t backup_version = positions.settings().version();
+  if (settings.enabled() && positions.settings().enabled() &&
+      settings.version() <= backup_version + 1) {
+    return {};
+  }
+  std::erase_if(queues, [&](const pb::GarbageReply& queue) {
+    return queue.header().deliverable_end() <=
+           GetShardValue(positions.deliverable_ends(), queue.shard());
+  });
+  absl::flat_hash_set<std::pair<uint64_t, uint32_t>> delivered;  // Object and server.
+  RIDGEWAY_RETURN_IF_ERROR(VisitDeliveredLocations(session, queues, [&](const Location& location) {
+    delivered.emplace(location.object, location.server);
+  }));
+  if (delivered.empty()) return {};
+  // A collector can acknowledge during the suspension, so the counts must follow the lists.
+  RIDGEWAY_ASSIGN_OR_RETURN(later_queues, DescribeGarbageQueues(session));
+  for (const pb::GarbageReply& queue : later_queues) {
+    if (std::ranges::count(queues, queue.shard(), &pb::GarbageReply::shard) == 0 ||
+        !MayHaveForgottenDelivery(positions, queue)) {
+      continue;
+    }
+    return MakeRefusal(fmt::format(
+        "the garbage queue may have been off since the backup, and shard {} has forgotten which "
+        "locations of its backlog it has delivered since then",
+        queue.shard()));
+  }
+  return walk_backup([&](std::string_view path, std::span<const Location> locations) {
+    for (const Location& location : locations) {
+      if (!delivered.contains({location.object, location.server})) continue;
+      return MakeRefusal(fmt::format("the garbage queue has delivered the location {}:{} of {}",
+                                     location.server, location.object, QuoteText(path)));
+    }
+    return Status();
+  });
 }
 
 }  // namespace ridgeway

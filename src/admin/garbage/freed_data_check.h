@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <span>
+
 #include "admin/garbage/garbage_control.h"
 
 namespace ridgeway {
@@ -13,5 +16,17 @@ pb::GarbagePositions MakeGarbagePositions(const GarbageReplies& queues);
 // invalid_argument.
 Status CheckNoDataWasFreed(const pb::GarbagePositions& positions, const GarbageReplies& queues,
                            bool is_same_cluster);
+
+// Passes each file that a restore may create to `visit`, and stops at its first error.
+using BackupFileVisitor =
+    absl::FunctionRef<Status(std::string_view path, std::span<const Location> locations)>;
+using BackupWalker = std::function<Status(BackupFileVisitor visit)>;
+
+// CheckNoDataWasFreed assumes that a file of the backup queues its locations after `positions`. One
+// that is removed with the queue off does not, so an entry from before the backup can free its
+// data. If that is possible in the backup's own cluster, this compares the delivered locations with
+// those of the backup, and fails with invalid_argument for a match or a forgotten delivery.
+Status CheckDeliveriesOfEarlierBacklog(Session& session, const pb::GarbagePositions& positions,
+                                       const BackupWalker& walk_backup);
 
 }  // namespace ridgeway

@@ -275,6 +275,22 @@ Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
   return CancelLiveLocations(session, visit_and_keep, ends, std::move(starts)).status();
 }
 
+// An acknowledgement moves a location from the first list to the second, so none is missed.
+Status VisitDeliveredLocations(Session& session, const GarbageReplies& queues,
+                               absl::FunctionRef<void(const Location&)> visit) {
+  for (const pb::GarbageReply& queue : queues) {
+    if (queue.header().deliverable_end() == 0) continue;
+    RIDGEWAY_RETURN_IF_ERROR(
+        VisitQueuedLocations(session, {{queue.shard(), queue.header().deliverable_end()}}, visit));
+    pb::GarbageRequest request;
+    request.set_shard(queue.shard());
+    request.set_list_freed(true);
+    RIDGEWAY_ASSIGN_OR_RETURN(reply, SendToShard(session, request));
+    std::ranges::for_each(ToLocations(reply.locations()), visit);
+  }
+  return {};
+}
+
 Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
                                      const QueueEnds& ends, QueueEnds starts) {
   const auto is_obsolete = [&](const QueuedLocation& entry) { return is_live(entry.location); };

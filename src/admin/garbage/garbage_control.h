@@ -88,6 +88,10 @@ Result<uint64_t> CancelQueuedLocations(Session& session,
 Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
                             absl::FunctionRef<void(const Location&)> visit, QueueEnds starts = {});
 
+// Visits what a reader may have got from the shards of `queues`, as far as they remember it.
+Status VisitDeliveredLocations(Session& session, const GarbageReplies& queues,
+                               absl::FunctionRef<void(const Location&)> visit);
+
 // CancelQueuedLocations for each entry of the locations that `is_live` accepts.
 Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
                                      const QueueEnds& ends, QueueEnds starts = {});

@@ -10,6 +10,7 @@
 #include "admin/wait.h"
 #include "base/check.h"
 #include "base/errors.h"
+#include "namespace/garbage_queue.h"
 #include "shard/recovery/suspension.h"
 
 namespace ridgeway {
@@ -97,6 +98,18 @@ bool MayLackSettings(const GarbageReplies& queues) {
   return GetNewestSettings(queues).version() == 0 || HasSuspension(queues, kStartSuspension);
 }
 
+// Without the verification, an entry frees the data of an existing file with the queue on too.
+bool MayVerifyLocations(const pb::GarbageReply& queue) {
+  return queue.feature_version() >= kVerifiedGarbageFeatureVersion && MayDeliverLocations(queue);
+}
+
+Status CancelEntriesAfterDisable(Session& session) {
+  return AddContext(
+      "the backlog may have locations of existing files, so its delivery stays suspended; repeat "
+      "'ridgeway garbage disable', if necessary with --skip-check",
+      RetryIfReplicasMove(session, [&] { return CancelLocationsOfExistingFiles(session); }));
+}
+
 Status ConfigureQueues(Session& session, bool enabled, std::optional<uint64_t> delay_s) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
   pb::GarbageSettings settings = GetNewestSettings(queues);
@@ -122,8 +135,25 @@ Status EnableGarbageQueues(Session& session, std::optional<uint64_t> delay_s, bo
   return status.ok() ? resumption : status;
 }
 
-Status DisableGarbageQueues(Session& session) {
-  return ConfigureQueues(session, /*enabled=*/false, std::nullopt);
+// The search follows the new settings, since each earlier removal may add an entry.
+Status DisableGarbageQueues(Session& session, bool skips_search) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  const bool searches = !skips_search && std::ranges::any_of(queues, MayVerifyLocations);
+  if (searches) RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, kDisableSuspension));
+  RIDGEWAY_RETURN_IF_ERROR(ConfigureQueues(session, /*enabled=*/false, std::nullopt));
+  if (HasSuspension(queues, kDisableSuspension))
+    return EndForeignDisableSuspension(session, skips_search);
+  if (!searches) return {};
+  RIDGEWAY_RETURN_IF_ERROR(CancelEntriesAfterDisable(session));
+  return ResumeGarbageDelivery(session, kDisableSuspension);
+}
+
+Status EndForeignDisableSuspension(Session& session, bool skips_search) {
+  // The interrupted command may have reached only some shards.
+  RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, kDisableSuspension));
+  if (!skips_search) RIDGEWAY_RETURN_IF_ERROR(CancelEntriesAfterDisable(session));
+  RIDGEWAY_RETURN_IF_ERROR(RestartGarbageDelay(session));
+  return ResumeGarbageDelivery(session, kDisableSuspension);
 }
 
 Status StoreGarbageSettings(Session& session, const pb::GarbageSettings& settings) {

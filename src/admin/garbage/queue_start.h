@@ -11,6 +11,9 @@ namespace ridgeway {
 // Exists during the search of EnableGarbageQueues, and keeps a restore from creating copies.
 inline constexpr std::string_view kSearchSuspension = "enable";
 
+// Exists from before DisableGarbageQueues changes the settings until the end of its search.
+inline constexpr std::string_view kDisableSuspension = "disable";
+
 inline constexpr std::string_view kSharingAdvice =
     "delete all but one file of each location, or purge them from the trash";
 
@@ -18,7 +21,13 @@ inline constexpr std::string_view kSharingAdvice =
 // while files share a location. It also does while a node is down that may have no settings.
 Status EnableGarbageQueues(Session& session, std::optional<uint64_t> delay_s, bool skips_search);
 
-Status DisableGarbageQueues(Session& session);
+// A file that is removed with the queue off adds no entry, so a verification would not drop an
+// earlier entry of its location. Unless `skips_search`, this removes such entries from the backlog.
+Status DisableGarbageQueues(Session& session, bool skips_search);
+
+// Ends the kDisableSuspension of an interrupted command. A file may have been removed before its
+// search, so the delay of the backlog restarts.
+Status EndForeignDisableSuspension(Session& session, bool skips_search);
 
 // Calls ReplaceGarbageSettings. A cluster's first settings come with kStartSuspension, which stays,
 // with a warning, if a node is down.

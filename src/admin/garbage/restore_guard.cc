@@ -18,6 +18,16 @@ namespace {
 
 constexpr Duration kClusterTimeTimeout = 10s;
 
+// Returns a wall time before which all locations that the backup's cluster has freed were released,
+// or 0 if there are none. A restore refuses a backup after which a later one can have been freed.
+int64_t GetFreedReleaseTimeUs(const pb::GarbagePositions& positions) {
+  const bool has_queued_locations = std::ranges::any_of(
+      positions.next_sequences(), [](const auto& item) { return item.second > 0; });
+  return std::max(
+      positions.settings().inherited_release_time_us(),
+      has_queued_locations && positions.settings().version() > 0 ? positions.wall_time_us() : 0);
+}
+
 }  // namespace
 
 Status RestoreGuard::CheckBackupIsRestorable() const {
@@ -30,24 +40,32 @@ Status RestoreGuard::CheckBackupIsRestorable() const {
     return !queues.ok() || status.code() != ErrorCode::kUnavailable;
   };
   WaitUntil(is_decided, session_.GetTimeout(kClusterTimeTimeout));
-  return status;
+  if (!status.ok() || !is_same_cluster_ || !walk_backup_) return status;
+  return CheckDeliveriesOfEarlierBacklog(session_, metadata_.garbage(), walk_backup_);
 }
 
 std::optional<pb::GarbageSettings> RestoreGuard::GetRestoredSettings(
     pb::GarbageSettings settings) const {
   const pb::GarbageSettings& backup_settings = metadata_.garbage().settings();
-  if (backup_settings.version() <= settings.inherited_version()) return std::nullopt;
-  if (settings.version() == settings.inherited_version()) {
-    settings = backup_settings;
-  } else if (is_same_cluster_) {
+  const bool is_newer = backup_settings.version() > settings.inherited_version();
+  if (is_same_cluster_) {
+    // A recovery may have lost the settings.
+    if (is_newer && settings.version() == settings.inherited_version()) return backup_settings;
     return std::nullopt;
+  }
+  const int64_t release_time_us =
+      std::max(settings.inherited_release_time_us(), GetFreedReleaseTimeUs(metadata_.garbage()));
+  if (!is_newer && release_time_us == settings.inherited_release_time_us()) return std::nullopt;
+  if (settings.version() == 0) {
+    settings = backup_settings;
   } else {
     settings.set_version(std::max(settings.version(), backup_settings.version()) + 1);
   }
-  if (!is_same_cluster_) {
+  if (is_newer) {
     settings.set_inherited_version(backup_settings.version());
     settings.set_inherited_delay_s(backup_settings.delay_s());
   }
+  settings.set_inherited_release_time_us(release_time_us);
   return settings;
 }
 
@@ -189,6 +207,8 @@ Status ResumeAfterInterruption(Session& session, std::string_view reason) {
         reason);
   }
   if (reason == kStartSuspension) return EndStartSuspension(session);
+  if (reason == kDisableSuspension)
+    return EndForeignDisableSuspension(session, /*skips_search=*/false);
   if (reason == kSharingSuspension || reason.starts_with(kRestorePrefix)) {
     return RestoreSuspension::EndForeignSuspension(session, std::string(reason));
   }

@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "admin/garbage/freed_data_check.h"
 #include "admin/garbage/restore_suspension.h"
 #include "protocol/backup.pb.h"
 
@@ -24,8 +25,9 @@ class RestoreGuard {
         is_same_cluster_(is_same_cluster),
         accepts_freed_data_(accepts_freed_data) {}
 
-  // See CheckNoDataWasFreed.
+  // See CheckNoDataWasFreed. After SetBackupWalker, also calls CheckDeliveriesOfEarlierBacklog.
   Status CheckBackupIsRestorable() const;
+  void SetBackupWalker(BackupWalker walk_backup) { walk_backup_ = std::move(walk_backup); }
 
   // Call it before the methods below. `restores_settings` announces a call of RestoreSettings.
   Status ObserveQueues(bool restores_settings);
@@ -78,6 +80,7 @@ class RestoreGuard {
   bool may_deliver_ = false;
   bool has_backlog_ = false;
   bool refuses_copies_ = true;
+  BackupWalker walk_backup_;
   std::function<Status()> check_after_lapse_ = [this] { return CheckBackupIsRestorable(); };
   std::atomic<bool> has_unknown_outcome_ = false;
   std::mutex mutex_;  // For the members below and the session, while `restore_entries` runs.

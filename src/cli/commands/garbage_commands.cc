@@ -87,7 +87,7 @@ Status RunEnable(Session& session, const GarbageArguments& arguments) {
 }
 
 Status RunDisable(Session& session, const GarbageArguments& arguments) {
-  RIDGEWAY_RETURN_IF_ERROR(DisableGarbageQueues(session));
+  RIDGEWAY_RETURN_IF_ERROR(DisableGarbageQueues(session, arguments.skips_check));
   return RunStatus(session, arguments);
 }
 
@@ -128,8 +128,11 @@ void AddGarbageCommands(Command& root) {
                             Presence::kOptional, {0, kMaxGarbageDelaySeconds})
       .AddFlag("--skip-check", arguments->skips_check,
                "Do not read the namespace to verify that no files share a location");
-  garbage.AddCommand("disable", "Queue no further locations; the queued ones stay", arguments,
-                     RunDisable);
+  garbage
+      .AddCommand("disable", "Queue no further locations; the queued ones stay", arguments,
+                  RunDisable)
+      .AddFlag("--skip-check", arguments->skips_check,
+               "Do not read the namespace to remove the locations of files from the backlog");
   garbage.AddCommand("status", "Print the settings and the backlog", arguments, RunStatus);
   garbage.AddCommand("sweep",
                      "Queue the locations that the last of their shared files has released",

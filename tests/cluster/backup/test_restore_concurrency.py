@@ -162,7 +162,7 @@ def kill_restore_and_disable_queue(create_cluster, backup_path):
     process = start_stopped_restore(cluster, client, backup_path)
     process.kill()
     process.wait()
-    cluster.run("garbage", "disable")
+    cluster.run("garbage", "disable", "--skip-check")
     (entry,) = client.list("/team/data", limit=1)
     return cluster, client, f"/team/data/{entry.name}"
 

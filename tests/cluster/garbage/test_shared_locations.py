@@ -207,7 +207,7 @@ def test_backlog_counts_as_an_owner(create_cluster):
     report = cluster.run_json("admin", "check", expected_status=1)
     assert not report["ok"]
     assert report["queued_locations"] == [{"location": "7:1", "path": "/kept"}]
-    cluster.run("garbage", "disable")
+    cluster.run("garbage", "disable", "--skip-check")
     assert 'the location 7:1 of "/kept"' in cluster.run("admin", "check", expected_status=1).stdout
     cluster.run("garbage", "enable", "--delay", 0)
     assert cluster.run_json("admin", "check")["ok"]

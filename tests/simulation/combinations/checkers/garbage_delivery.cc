@@ -1,3 +1,4 @@
+#include "admin/garbage/queue_start.h"
 #include "base/path.h"
 #include "base/trash_path.h"
 #include "shard/recovery/suspension.h"
@@ -38,6 +39,10 @@ class GarbageDeliveryChecker final : public Feature {
     store_->object_delivered.Subscribe(this, &GarbageDeliveryChecker::CheckDelivery);
     world_.observer().shard_changed.Subscribe(this, &GarbageDeliveryChecker::RecordShardChange);
     world_.command_ended.Subscribe(this, &GarbageDeliveryChecker::RecordSweep);
+    world_.command_ended.Subscribe([this](const CommandRecord& command) {
+      if (command.IsSubcommand("garbage", "disable"))
+        has_interrupted_disable_ |= !command.has_succeeded();
+    });
     world_.clients().call_ended.Subscribe([this](const CallRecord& call) {
       if (!call.status.ok()) return;
       RecordAcknowledgedRemoval(call);
@@ -141,8 +146,9 @@ class GarbageDeliveryChecker final : public Feature {
     return store_->GetObject(id).was_shared ? releasing_shards_[id] : std::set{release.shard};
   }
 
-  // Only a command that ends `shared-locations`, or the suspension of another restore, may restart
-  // the delay. It does so before it ends its own suspension. Any other restart excuses nothing.
+  // Only a command that ends `shared-locations`, or the suspension of another restore or of a
+  // failed `garbage disable`, may restart the delay. It does so before it ends its own suspension.
+  // Any other restart excuses nothing.
   void RecordDelayRestart(const ShardView& before, const ShardView& after) {
     const auto& reasons = after.garbage.suspensions();
     for (const std::string& reason : before.garbage.suspensions()) {
@@ -153,6 +159,7 @@ class GarbageDeliveryChecker final : public Feature {
     }
     const auto may_restart_delay = [&](const std::string& reason) {
       return reason.starts_with(kResumePrefix) ||
+             (reason == kDisableSuspension && has_interrupted_disable_) ||
              (reason.starts_with(kRestorePrefix) && successor_reasons_.contains(reason));
     };
     if (HasDelayRestarted(before.garbage, after.garbage) &&
@@ -224,6 +231,7 @@ class GarbageDeliveryChecker final : public Feature {
   std::map<ShardId, TimePoint> blocked_times_;
   std::map<ShardId, TimePoint> restart_times_;
   std::set<std::string> successor_reasons_;  // Of the suspensions during which another has ended.
+  bool has_interrupted_disable_ = false;
   TimePoint last_suspension_time_;
   TimePoint last_recovery_time_;
 };

@@ -1,0 +1,67 @@
+"""An earlier entry of the backlog does not free a file that is removed with the queue off."""
+
+import pytest
+import ridgeway
+
+from test_garbage import create_files, drain_garbage
+
+REMEMBERED_DELIVERY_COUNT = 32_768
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    cluster = create_cluster(node_count=3)
+    cluster.run("admin", "balancer", "off")
+    cluster.run("garbage", "enable", "--delay", 0)
+    return cluster
+
+
+@pytest.fixture
+def client(cluster):
+    """The backlog has the objects 1 and 2. /kept/1, on another shard, has object 1."""
+    with ridgeway.Client(cluster.config_path, timeout=60) as opened_client:
+        create_files(opened_client, "/kept", [1])
+        cluster.run("admin", "migrate", "/kept", "--to", 2)
+        create_files(opened_client, "/deleted", [1, 2])
+        opened_client.remove_tree("/deleted", permanent=True)
+        yield opened_client
+
+
+def test_disable_keeps_the_data_of_a_file_that_is_removed_later(cluster, client, tmp_path):
+    cluster.run("backup", tmp_path / "backup")
+    assert cluster.run_json("garbage", "disable")["suspensions"] == []
+    client.remove_tree("/kept", permanent=True)
+    assert drain_garbage(cluster, client) == [2]
+    cluster.run("restore", tmp_path / "backup", "--path", "/kept")
+    assert client.lookup("/kept/1").locations[0].object == 1
+
+
+def test_restore_refuses_a_file_that_an_earlier_entry_has_freed(cluster, client, tmp_path):
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("garbage", "disable", "--skip-check")
+    client.remove_tree("/kept", permanent=True)
+    assert drain_garbage(cluster, client) == [1, 2]
+    result = cluster.run("restore", tmp_path / "backup", "--path", "/kept", expected_status=1)
+    assert 'delivered the location 7:1 of "/kept/1"' in result.stderr
+    assert "/kept/1" not in cluster.export_entries()
+    assert cluster.run_json("garbage", "status")["suspensions"] == []
+
+
+def test_restore_refuses_after_a_forgotten_delivery_of_an_earlier_entry(cluster, client, tmp_path):
+    create_files(client, "/later", range(100, 100 + REMEMBERED_DELIVERY_COUNT))
+    client.remove_tree("/later", permanent=True)
+    cluster.run("garbage", "disable")
+    create_files(client, "/reused", [2])
+    cluster.run("backup", tmp_path / "backup")
+    client.remove_tree("/reused", permanent=True)
+    assert 2 in drain_garbage(cluster, client)
+    result = cluster.run("restore", tmp_path / "backup", "--path", "/reused", expected_status=1)
+    assert "has forgotten" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the removal leaves no evidence")
+def test_file_that_gets_a_queued_location_with_the_queue_off_keeps_its_data(cluster, client):
+    cluster.run("garbage", "disable")
+    create_files(client, "/reused", [2])
+    client.delete("/reused/2")
+    assert drain_garbage(cluster, client, held_count=1) == []
