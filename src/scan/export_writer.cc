@@ -13,6 +13,7 @@
 #include "admin/output.h"
 #include "base/check.h"
 #include "transfer/entry_record.h"
+#include "transfer/export_mtime.h"
 
 namespace ridgeway {
 namespace {
@@ -27,10 +28,15 @@ bool HasOutputFileSize(off_t size_bytes) {
           errors.st_ino != output.st_ino);
 }
 
-// Only the file's owner may do so, and some file systems refuse it. The export is valid anyway.
-void SetOutputFileMtime(timespec mtime) {
+bool IsOutputRegularFile() {
   struct stat output = {};
-  if (fstat(STDOUT_FILENO, &output) != 0 || !S_ISREG(output.st_mode)) return;
+  return fstat(STDOUT_FILENO, &output) == 0 && S_ISREG(output.st_mode);
+}
+
+// Only the file's owner may do so, and some file systems refuse it. The export is valid anyway.
+void SetOutputFileMtime(int64_t start_time_ns) {
+  const int64_t mtime_ns = MakeExportMtimeNs(start_time_ns);
+  const timespec mtime = {.tv_sec = mtime_ns / 1'000'000'000, .tv_nsec = mtime_ns % 1'000'000'000};
   const timespec times[] = {{.tv_sec = 0, .tv_nsec = UTIME_OMIT}, mtime};
   if (futimens(STDOUT_FILENO, times) == 0) return;
   const Status error = MakeFileError("set the modification time of", "/dev/stdout", errno);
@@ -48,11 +54,17 @@ void AppendLine(std::string_view line, std::string_view record_end, std::string&
 }  // namespace
 
 Status ExportWriter::Begin() {
-  clock_gettime(CLOCK_REALTIME, &start_time_);
   has_only_opening_brace_ = HasOutputFileSize(0) && (fcntl(STDOUT_FILENO, F_GETFL) & O_APPEND) == 0;
   if (!has_only_opening_brace_) return Status();
   RIDGEWAY_RETURN_IF_ERROR(WriteOutput("{"));
   return FlushOutput();
+}
+
+Status ExportWriter::RecordStartTime(Session& session) {
+  if (!IsOutputRegularFile()) return Status();
+  RIDGEWAY_ASSIGN_OR_RETURN(time_ns, FetchIssueTimeNs(session));
+  start_time_ns_ = time_ns;
+  return Status();
 }
 
 Status ExportWriter::WriteLines(std::string_view lines) {
@@ -96,7 +108,7 @@ Status ExportWriter::Finish(std::string_view root_path, const Status& result) {
   if (result.ok()) {
     RIDGEWAY_RETURN_IF_ERROR(WriteOutput(unwritten_text_));
     RIDGEWAY_RETURN_IF_ERROR(FlushOutput());
-    SetOutputFileMtime(start_time_);
+    if (start_time_ns_) SetOutputFileMtime(*start_time_ns_);
     return Status();
   }
   const bool is_root_missing = result.code() == ErrorCode::kNotFound ||

@@ -1,9 +1,11 @@
 #pragma once
 
-#include <ctime>
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "admin/session.h"
 #include "ridgeway/status.h"
 
 namespace ridgeway {
@@ -17,12 +19,15 @@ class ExportWriter {
   // removes if there is none. A pipe cannot take it back.
   Status Begin();
 
+  // Call it before the scan. If the output is a regular file, asks the cluster for its time.
+  Status RecordStartTime(Session& session);
+
   // Call it, if only with no lines, as soon as the root is found.
   Status WriteLines(std::string_view lines);
 
   // If `result` is an error, adds a last line with the type kIncompleteExportType, unless there was
   // no root to export. Returns `result`, or else the error of a write. After a success, a regular
-  // file has the time of Begin as its mtime, which an import compares with the times of releases.
+  // file has the start time as its mtime, which an import compares with the times of releases.
   Status Finish(std::string_view root_path, const Status& result);
 
  private:
@@ -31,7 +36,7 @@ class ExportWriter {
   // The greatest line so far, which ends the output. So equal trees give equal sets of lines, and
   // a directory still precedes its children, whose lines are greater.
   std::string withheld_line_;
-  timespec start_time_ = {};
+  std::optional<int64_t> start_time_ns_;
   bool has_root_ = false;
   bool has_only_opening_brace_ = false;
   std::string unwritten_text_;

@@ -7,23 +7,59 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
+#include "transfer/export_mtime.h"
 
 namespace ridgeway {
+namespace {
+
+// Returns pb::GarbageReply::forgotten_release_age_us. A leader of a release up to 0.3.0 omits that,
+// and one of 0.2.0 lists no delivery. Their releases are a delay old, unless that has been raised.
+Result<std::optional<int64_t>> FindForgottenReleaseAgeUs(Session& session,
+                                                         const pb::GarbageReply& queue,
+                                                         bool is_restricted) {
+  if (queue.has_forgotten_release_age_us()) return std::optional(queue.forgotten_release_age_us());
+  const pb::GarbageQueueHeader& header = queue.header();
+  const uint64_t max_acknowledged_count =
+      std::min(header.deliverable_end(), header.next_sequence() - header.location_count());
+  if (queue.feature_version() != 0 || max_acknowledged_count == 0 || is_restricted)
+    return std::optional<int64_t>();
+  pb::GarbageRequest request;
+  request.set_shard(queue.shard());
+  request.set_list_freed(true);
+  RIDGEWAY_ASSIGN_OR_RETURN(freed, SendToShard(session, request));
+  if (static_cast<uint64_t>(freed.locations().objects_size()) >= max_acknowledged_count)
+    return std::optional<int64_t>();
+  const bool has_first_delay = header.settings().version() == 1;
+  return std::optional<int64_t>(has_first_delay ? header.settings().delay_s() * 1'000'000 : 0);
+}
+
+}  // namespace
 
 Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
                                                           const ImportSource& source,
+                                                          bool has_export_lines,
                                                           bool is_restricted) {
   RIDGEWAY_ASSIGN_OR_RETURN(
       queues, is_restricted ? DescribeRestrictedQueues(session) : DescribeGarbageQueues(session));
   std::optional<int64_t> time_ns;
   if (GetNewestSettings(queues).version() == 0) return time_ns;
-  // The shards report ages, so the local clock may differ from the cluster's.
-  const int64_t now_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  // The shards report ages. An export is dated by the cluster's clock, and a listing by any.
+  RIDGEWAY_ASSIGN_OR_RETURN(issue_time_ns, FetchIssueTimeNs(session));
+  const int64_t local_time_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  int64_t now_ns = issue_time_ns.value_or(local_time_ns);
+  if (!has_export_lines) now_ns = std::max(now_ns, local_time_ns);
+  const int64_t inherited_time_us = GetNewestSettings(queues).inherited_release_time_us();
   for (const pb::GarbageReply& queue : queues) {
-    if (!queue.has_forgotten_release_age_us()) continue;
-    time_ns = std::max(time_ns, std::optional(now_ns - queue.forgotten_release_age_us() * 1000));
+    if (inherited_time_us != 0) {
+      const int64_t clock_offset_ns =
+          queue.wall_time_us() == 0 ? 0 : now_ns - queue.wall_time_us() * 1000;
+      time_ns = std::max(time_ns, std::optional(inherited_time_us * 1000 + clock_offset_ns));
+    }
+    RIDGEWAY_ASSIGN_OR_RETURN(age_us, FindForgottenReleaseAgeUs(session, queue, is_restricted));
+    if (age_us) time_ns = std::max(time_ns, std::optional(now_ns - *age_us * 1000));
   }
-  if (source.mtime_ns() > time_ns) time_ns.reset();
+  const bool is_dated = !has_export_lines || IsExportMtime(source.mtime_ns().value_or(0));
+  if (is_dated && source.mtime_ns() > time_ns) time_ns.reset();
   return time_ns;
 }
 
@@ -40,13 +76,15 @@ bool MayHaveForgottenLocation(const EntryRecord& record, const ImportOptions& op
 Status MakeForgottenLocationError(const EntryRecord& record, const ImportOptions& options) {
   const std::string_view remedy =
       options.has_export_lines
-          ? "export to a file again and import that file; if the shards forget "
-            "deliveries within seconds, stop the collectors meanwhile"
+          ? "export directly to a file again, and import that file or a copy from 'cp -p' or "
+            "'rsync -t'; if the shards forget deliveries within seconds, stop the collectors "
+            "meanwhile"
           : "write the listing again, and import it within an hour";
   return MakeArgumentError(
       "{} would get locations that may have been freed: the shards have forgotten earlier "
       "deliveries of the garbage queue, and neither the line's mtime_ns nor the input's "
-      "modification time is later (a pipe has none, and a future mtime_ns does not count); {}",
+      "modification time is later (a pipe has none, and neither a future mtime_ns nor the time of "
+      "an export's copy counts); {}",
       QuoteText(record.path), remedy);
 }
 

@@ -14,11 +14,12 @@
 // give a file a location.
 namespace ridgeway {
 
-// Returns a time of the local wall clock before which all forgotten locations were released, unless
-// there is none or `source` was written later. Call it after the check of the remembered ones. For
-// `is_restricted`, see pb::GarbageRequest.
+// Returns a time before which all forgotten locations were released, unless
+// there is none or `source` was written later, which for an export only IsExportMtime shows. Call
+// it after the check of the remembered ones. For `is_restricted`, see pb::GarbageRequest.
 Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
                                                           const ImportSource& source,
+                                                          bool has_export_lines,
                                                           bool is_restricted);
 
 bool MayHaveForgottenLocation(const EntryRecord& record, const ImportOptions& options);

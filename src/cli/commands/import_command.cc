@@ -115,7 +115,8 @@ Result<ImportSummary> ImportIndexedInput(Session& session, const ClientConfig& c
   const auto write_entries = [&](ImportOptions guarded_options) -> Status {
     if (!arguments.accepts_freed_data) {
       RIDGEWAY_ASSIGN_OR_RETURN(
-          time_ns, FindForgottenReleaseTimeNs(session, source, guard == GuardKind::kReadOnly));
+          time_ns, FindForgottenReleaseTimeNs(session, source, first_pass->HasExportLines(),
+                                              guard == GuardKind::kReadOnly));
       guarded_options.forgotten_release_time_ns = time_ns;
       guarded_options.input_time_ns =
           source.mtime_ns().value_or(std::chrono::system_clock::now().time_since_epoch() / 1ns);

@@ -188,6 +188,8 @@ Status RunExport(Session& session, const ScanArguments& arguments) {
   };
   ExportWriter writer;
   RIDGEWAY_RETURN_IF_ERROR(writer.Begin());
+  if (const Status status = writer.RecordStartTime(session); !status.ok())
+    return writer.Finish(arguments.path, status);
   const auto write_lines = [&](std::string_view lines) { return writer.WriteLines(lines); };
   return writer.Finish(arguments.path, PrintDescendants(session, arguments.path, /*filter=*/{},
                                                         {format_entry, write_lines},

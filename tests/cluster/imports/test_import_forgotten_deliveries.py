@@ -2,14 +2,15 @@
 
 import json
 import os
+import shutil
 import signal
+import subprocess
 import time
 
 import pytest
 import ridgeway
 
-from expected_failure import convert_setup_assertions
-from local_cluster import run_program
+from local_cluster import get_clock_environment, get_program_path, run_program
 from test_export_to_file import start_export
 from test_garbage import create_files, drain_garbage
 
@@ -114,6 +115,27 @@ def test_import_refuses_an_export_that_was_writing_during_the_release(create_clu
     assert all(entry["type"] != "file" for entry in cluster.export_entries().values())
 
 
+@pytest.mark.parametrize("export_offset_s, import_offset_s", [(600, 0), (0, -600)])
+def test_wrong_client_clock_makes_no_export_current(create_cluster, tmp_path, export_offset_s,
+                                                    import_offset_s):
+    cluster = create_cluster(node_count=1)
+    cluster.run("garbage", "enable", "--delay", 0)
+    export_path = tmp_path / "export.jsonl"
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        create_files(client, "/data", [1])
+        with open(export_path, "wb") as output:
+            subprocess.run([get_program_path("ridgeway"), "--config", cluster.config_path,
+                            "export", "/data"], stdout=output, check=True,
+                           env=os.environ | get_clock_environment(export_offset_s))
+        client.delete("/data/1")
+        create_files(client, "/later", range(100, 100 + REMEMBERED_DELIVERY_COUNT))
+        client.remove_tree("/later", permanent=True)
+        drain_garbage(cluster, client)
+    result = run_program("ridgeway", "--config", cluster.config_path, "import", export_path,
+                         environment=get_clock_environment(import_offset_s), expected_status=1)
+    assert "may have been freed" in result.stderr
+
+
 def test_import_refuses_an_export_line_with_a_future_mtime(cluster, tmp_path):
     export_path = tmp_path / "future.jsonl"
     for result in [cluster.run("import", export_path, expected_status=1),
@@ -130,11 +152,29 @@ def test_import_accepts_a_piped_export_of_a_file_written_after_the_release(clust
     assert cluster.export_entries()["/new/other"]["locations"] == [{"server": 7, "object": 10}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy has a new mtime")
-def test_import_refuses_a_recent_copy_of_an_outdated_input(cluster, tmp_path):
+def test_import_refuses_a_recent_copy_of_an_outdated_export(cluster, tmp_path):
     copy_path = tmp_path / "copy.jsonl"
-    with convert_setup_assertions():
-        copy_path.write_text((tmp_path / "freed.jsonl").read_text())
-        future_ns = time.time_ns() + 60 * 10**9
-        os.utime(copy_path, ns=(future_ns, future_ns))
+    copy_path.write_text((tmp_path / "freed.jsonl").read_text())
+    assert "may have been freed" in cluster.run("import", copy_path, expected_status=1).stderr
+    future_ns = (int(time.time()) + 60) * 10**9
+    os.utime(copy_path, ns=(future_ns, future_ns))
+    assert "may have been freed" in cluster.run("import", copy_path, expected_status=1).stderr
+
+
+def test_import_accepts_a_current_export_with_its_own_mtime(cluster, create_cluster, tmp_path):
+    source_cluster = create_cluster(node_count=1)
+    with ridgeway.Client(source_cluster.config_path, timeout=60) as client:
+        client.create("/old", locations=[(7, 9)], mtime_ns=1)
+    export_path, copy_path = tmp_path / "export.jsonl", tmp_path / "copy.jsonl"
+    with start_export(source_cluster, "/", export_path) as process:
+        assert process.wait() == 0
+    shutil.copy2(export_path, copy_path)
+    cluster.run("import", copy_path)
+    assert cluster.export_entries()["/old"]["locations"] == [{"server": 7, "object": 9}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a listing has no date")
+def test_import_refuses_a_recent_copy_of_an_outdated_listing(cluster, tmp_path):
+    copy_path = tmp_path / "copy.jsonl"
+    copy_path.write_text(format_line("/freed/1", 1))
     cluster.run("import", copy_path, expected_status=1)

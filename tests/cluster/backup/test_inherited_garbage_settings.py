@@ -1,0 +1,42 @@
+"""What a restored cluster knows of the garbage queue of the cluster that it replaces."""
+
+import json
+import time
+
+import ridgeway
+
+from test_export_to_file import start_export
+from test_garbage import create_files, drain_garbage
+
+
+def test_import_refuses_a_location_that_the_former_cluster_has_freed(create_cluster, tmp_path):
+    source, restored = create_cluster(node_count=1), create_cluster(node_count=1)
+    source.run("garbage", "enable", "--delay", 0)
+    export_path = tmp_path / "export.jsonl"
+    with ridgeway.Client(source.config_path, timeout=60) as client:
+        create_files(client, "/data", [1, 2])
+        with start_export(source, "/data", export_path) as process:
+            assert process.wait() == 0
+        client.delete("/data/1")
+        assert drain_garbage(source, client) == [1]
+    source.run("garbage", "enable", "--delay", 3600)
+    source.run("backup", tmp_path / "backup")
+    restored.run("restore", tmp_path / "backup")
+    assert "may have been freed" in restored.run("import", export_path, expected_status=1).stderr
+    restored.run("garbage", "disable")
+    assert "may have been freed" in restored.run("import", export_path, expected_status=1).stderr
+    line = {"path": "/data/new", "locations": [[7, 3]], "mtime_ns": time.time_ns()}
+    restored.run("import", "-", stdin=json.dumps(line).encode() + b"\n")
+    assert [path for path, entry in sorted(restored.export_entries().items())
+            if entry["type"] == "file"] == ["/data/2", "/data/new"]
+
+
+def test_merge_of_another_backup_keeps_the_inherited_delay(create_cluster, tmp_path):
+    source, restored = create_cluster(node_count=1), create_cluster(node_count=1)
+    source.run("garbage", "enable", "--delay", 86400)
+    source.run("backup", tmp_path / "first")
+    restored.run("restore", tmp_path / "first")
+    source.run("garbage", "enable", "--delay", 3600)
+    source.run("backup", tmp_path / "second")
+    restored.run("restore", tmp_path / "second", "--merge")
+    assert restored.run_json("garbage", "status")["delay_s"] == 86400
