@@ -205,8 +205,8 @@ TEST_F(LinuxFileSystemTest, LastReaderOfARemovedFileFreesItIncrementally) {
   EXPECT_EQ(attributes.st_size, 3 << 20);
 }
 
-Descriptor CreateLockedFile(const std::string& path, int16_t lock_type) {
-  Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+Descriptor CreateLockedFile(const std::string& path, int16_t lock_type, int access_mode = O_RDWR) {
+  Descriptor file(open(path.c_str(), access_mode | O_CREAT | O_CLOEXEC, 0600));
   struct flock lock {};
   lock.l_type = lock_type;
   EXPECT_EQ(fcntl(file.get(), F_OFD_SETLK, &lock), 0);
@@ -225,6 +225,20 @@ TEST_F(LinuxFileSystemTest, OnlyALockOnALogSegmentDelaysTheStart) {
   const auto open_directory = [&] { EXPECT_TRUE(OpenLinuxFileSystem(directory).ok()); };
   EXPECT_TRUE(
       EndsWhileLocked(CreateLockedFile(directory + "/snapshot-1", F_RDLCK), 10s, open_directory));
+  EXPECT_FALSE(
+      EndsWhileLocked(CreateLockedFile(directory + "/log-1", F_RDLCK), 100ms, open_directory));
+}
+
+TEST_F(LinuxFileSystemTest, ForeignLockOnALogSegmentDoesNotDelayTheStart) {
+  const auto open_directory = [&] { EXPECT_TRUE(OpenLinuxFileSystem(directory).ok()); };
+  const std::string path = directory + "/log-1";
+  EXPECT_TRUE(EndsWhileLocked(CreateLockedFile(path, F_RDLCK, O_RDONLY), 10s, open_directory));
+  EXPECT_TRUE(EndsWhileLocked(CreateLockedFile(path, F_WRLCK), 10s, open_directory));
+}
+
+TEST_F(LinuxFileSystemTest, ForeignLockDoesNotHideAWriteInFlight) {
+  const auto open_directory = [&] { EXPECT_TRUE(OpenLinuxFileSystem(directory).ok()); };
+  const Descriptor reader = CreateLockedFile(directory + "/log-1", F_RDLCK, O_RDONLY);
   EXPECT_FALSE(
       EndsWhileLocked(CreateLockedFile(directory + "/log-1", F_RDLCK), 100ms, open_directory));
 }

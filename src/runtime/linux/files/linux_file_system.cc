@@ -14,6 +14,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <csignal>
 #include <filesystem>
 
 #include "base/check.h"
@@ -33,17 +34,19 @@ namespace {
 // They are released after this many bytes, which makes the system call rare.
 constexpr uint64_t kMaxCachedBytes = 8 << 20;
 
+constexpr Duration kLockPollInterval = 5ms;
+
 // Only log segments get asynchronous writes, so that a lock on another file cannot delay a start.
 bool IsLogSegment(const std::filesystem::path& path) {
   return path.filename().native().starts_with("log");
 }
 
-// `command` is F_OFD_SETLK or F_OFD_SETLKW. The lock lasts until the last reference to the open
-// file description is gone. An asynchronous write is one, and can outlive a killed process.
-bool LockFile(const Descriptor& file, int command, int16_t lock_type) {
+// The lock lasts until the last reference to the open file description is gone. An asynchronous
+// write is one, and can outlive a killed process.
+bool TryAcquireSharedLock(const Descriptor& file) {
   struct flock lock {};
-  lock.l_type = lock_type;
-  return RetryOnInterrupt([&] { return fcntl(file.get(), command, &lock); }) == 0;
+  lock.l_type = F_RDLCK;
+  return RetryOnInterrupt([&] { return fcntl(file.get(), F_OFD_SETLK, &lock); }) == 0;
 }
 
 class LinuxFile final : public File {
@@ -99,7 +102,7 @@ class LinuxFile final : public File {
     if (!is_direct_) posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
     allocates_before_writes_ = IsLogSegment(path_) && CanFailedWriteRemoveMark(descriptor_.get());
     is_locked_ = is_direct_ && closer_ != nullptr && IsLogSegment(path_) &&
-                 LockFile(descriptor_, F_OFD_SETLK, F_RDLCK);
+                 TryAcquireSharedLock(descriptor_);
   }
 
   // The flag takes effect only on an empty file, and file systems other than btrfs refuse it.
@@ -299,13 +302,12 @@ class LinuxFileSystem final : public FileSystem {
     RIDGEWAY_ASSIGN_OR_RETURN(names, ListFiles());
     for (const std::string& name : names) {
       if (!IsLogSegment(name)) continue;
-      const Descriptor file = OpenExisting(name);
-      if (LockFile(file, F_OFD_SETLK, F_WRLCK) || (errno != EAGAIN && errno != EACCES)) continue;
+      if (!MayHaveAsyncWrite(name)) continue;
       spdlog::warn(
           "event=waiting_for_file_lock path={} message=[a write of the previous process is in "
-          "flight, or another program holds an fcntl lock]",
+          "flight, or another program has the file open for writing and holds a shared fcntl lock]",
           QuoteText(GetPath(name)));
-      if (!LockFile(file, F_OFD_SETLKW, F_WRLCK)) return MakeSystemError("lock a file in", path_);
+      while (MayHaveAsyncWrite(name)) std::this_thread::sleep_for(kLockPollInterval);
     }
     return {};
   }
@@ -317,6 +319,19 @@ class LinuxFileSystem final : public FileSystem {
   void UnlockDevice() override { device_lease_.Release(); }
 
  private:
+  // A write in flight holds a shared lock, through a description that is open for writing. The
+  // kernel shows only one lock, so that of another program may hide it. But an exclusive lock
+  // excludes it, and a read lease is granted only for a file that nothing has open for writing.
+  bool MayHaveAsyncWrite(const std::string& name) const {
+    const Descriptor file(
+        openat(directory_.get(), name.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+    struct flock lock {};
+    lock.l_type = F_WRLCK;
+    if (fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type != F_RDLCK) return false;
+    // The default signal for a broken lease, SIGIO, would end the process.
+    return fcntl(file.get(), F_SETSIG, SIGURG) != 0 || fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0;
+  }
+
   Status CheckAsyncResult(int64_t result) {
     if (std::cmp_equal(result, async_data_.GetBytes().size())) return {};
     errno = static_cast<int>(-result);
