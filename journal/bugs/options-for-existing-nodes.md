@@ -10,3 +10,11 @@ A tester, a model, found that `cluster start --pin` and `host configure --failur
 | Print the note for every such option | Chosen |
 
 So the exit status is still 0 here. The command has done what these options are documented to do. A value that equals the default prints no note.
+
+## The command now fails
+
+A script could not tell that its option had no effect. The command now compares each given option with the `node.toml` files, after it has configured the new nodes. If no node has the value, it
+still starts the nodes, so that a boot script with an outdated option causes no outage, and then exits with an error. If only some nodes differ, as after an addition with other options, it prints a note.
+A repeated command prints nothing. The bootstrap marker now records the replica count; with an earlier marker, or on a host that has only joined, `--replicas` is not checked.
+
+**Cost.** A script that repeats an option after an operator has changed that key on all nodes of the host gets an error status. **Tests.** `test_unapplied_options.py`.

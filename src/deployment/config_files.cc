@@ -18,6 +18,14 @@ toml::array ConvertStrings(const std::vector<std::string>& strings) {
   return array;
 }
 
+std::vector<std::string> GetStrings(const toml::table& table, std::string_view key) {
+  std::vector<std::string> strings;
+  if (const toml::array* array = table[key].as_array()) {
+    for (const toml::node& element : *array) strings.push_back(element.value_or(std::string()));
+  }
+  return strings;
+}
+
 std::string FormatToml(const toml::table& table) {
   std::ostringstream stream;
   stream << toml::toml_formatter(table, toml::format_flags::indentation) << '\n';
@@ -74,11 +82,7 @@ Result<std::string> ReadConfigString(const std::filesystem::path& file_path, std
 Result<std::vector<std::string>> ReadConfigStrings(const std::filesystem::path& file_path,
                                                    std::string_view key) {
   RIDGEWAY_ASSIGN_OR_RETURN(table, ParseTomlFile(file_path));
-  std::vector<std::string> strings;
-  if (const toml::array* array = table[key].as_array()) {
-    for (const toml::node& element : *array) strings.push_back(element.value_or(std::string()));
-  }
-  return strings;
+  return GetStrings(table, key);
 }
 
 Result<uint16_t> ReadConfigPort(const std::filesystem::path& file_path, std::string_view key) {
@@ -87,9 +91,23 @@ Result<uint16_t> ReadConfigPort(const std::filesystem::path& file_path, std::str
   return MakeArgumentError("{}: {} is not a port number", QuoteText(file_path.native()), key);
 }
 
-Result<uint32_t> ReadThreadCount(const std::filesystem::path& file_path) {
+Result<uint32_t> ReadConfigInteger(const std::filesystem::path& file_path, std::string_view key) {
   RIDGEWAY_ASSIGN_OR_RETURN(table, ParseTomlFile(file_path));
-  return table["thread_count"].value_or(NodeSettings().thread_count);
+  if (const std::optional<uint32_t> value = table[key].value<uint32_t>()) return *value;
+  return MakeArgumentError("{}: {} is not an integer", QuoteText(file_path.native()), key);
+}
+
+Result<NodeSettings> ReadNodeSettings(const std::filesystem::path& file_path) {
+  RIDGEWAY_ASSIGN_OR_RETURN(table, ParseTomlFile(file_path));
+  return NodeSettings{.credentials_file = table["credentials_file"].value_or(std::string()),
+                      .listen_address = table["listen_address"].value_or(std::string()),
+                      .advertise_address = table["advertise_address"].value_or(std::string()),
+                      .metrics_address = table["metrics_address"].value_or(std::string()),
+                      .seeds = GetStrings(table, "seeds"),
+                      .failure_domain = table["failure_domain"].value_or(std::string()),
+                      .memory_limit_mib = table["memory_limit_mib"].value_or(uint32_t{0}),
+                      .thread_count = table["thread_count"].value_or(NodeSettings().thread_count),
+                      .core_index = table["core_index"].value<uint32_t>()};
 }
 
 }  // namespace ridgeway

@@ -38,11 +38,14 @@ std::string FormatNodeConfig(const NodeSettings& settings);
 std::string FormatClientConfig(const std::vector<std::string>& seeds,
                                const std::string& credential_path);
 
+// Omits `nodes_per_host`.
+Result<NodeSettings> ReadNodeSettings(const std::filesystem::path& file_path);
+
 // Return the top-level `key` of the TOML file. A string or a list is empty if the key is absent.
 Result<std::string> ReadConfigString(const std::filesystem::path& file_path, std::string_view key);
 Result<std::vector<std::string>> ReadConfigStrings(const std::filesystem::path& file_path,
                                                    std::string_view key);
 Result<uint16_t> ReadConfigPort(const std::filesystem::path& file_path, std::string_view key);
-Result<uint32_t> ReadThreadCount(const std::filesystem::path& file_path);
+Result<uint32_t> ReadConfigInteger(const std::filesystem::path& file_path, std::string_view key);
 
 }  // namespace ridgeway

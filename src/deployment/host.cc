@@ -15,6 +15,7 @@
 #include "base/errors.h"
 #include "base/host_resources.h"
 #include "base/path.h"
+#include "deployment/node_options_check.h"
 #include "deployment/port_probe.h"
 #include "runtime/linux/client/seed_survey.h"
 #include "runtime/security/credentials.h"
@@ -23,18 +24,20 @@ namespace ridgeway {
 namespace {
 
 constexpr char kServiceAccountName[] = "ridgeway";
+constexpr std::string_view kDefaultMetricsHost = "127.0.0.1";
 constexpr uint32_t kMinCoreCountForTwoThreads = 4;
 
 NodeSettings GetNodeSettings(const HostOptions& options, const HostAddresses& addresses,
                              uint32_t number, uint32_t node_count, uint32_t thread_count) {
   const std::string& advertise_host = addresses.advertise_host;
-  const uint32_t port = GetListenPort(options.base_port, number);
+  const uint32_t port = GetListenPort(options.GetBasePort(), number);
   return {.credentials_file = std::filesystem::absolute(options.credentials_file),
           .listen_address = JoinHostAndPort(addresses.listen_host, port),
           .advertise_address = JoinHostAndPort(advertise_host, port),
-          .metrics_address = JoinHostAndPort(options.metrics_host, port + 1),
+          .metrics_address = JoinHostAndPort(
+              options.metrics_host.empty() ? kDefaultMetricsHost : options.metrics_host, port + 1),
           .seeds = options.seeds.empty()
-                       ? std::vector({JoinHostAndPort(advertise_host, options.base_port)})
+                       ? std::vector({JoinHostAndPort(advertise_host, options.GetBasePort())})
                        : options.seeds,
           .failure_domain = options.failure_domain,
           .nodes_per_host = node_count,
@@ -57,16 +60,6 @@ Status CheckServiceAccount(const std::string& directory) {
                             QuoteText(directory), kServiceAccountName));
 }
 
-bool HasNewNodeOptions(const HostOptions& options) {
-  const HostOptions defaults;
-  return !options.credentials_file.empty() || !options.seeds.empty() ||
-         !options.addresses.listen_host.empty() || !options.addresses.advertise_host.empty() ||
-         !options.failure_domain.empty() || options.base_port != defaults.base_port ||
-         options.metrics_host != defaults.metrics_host || options.memory_limit_mib > 0 ||
-         options.pins_nodes || options.thread_count ||
-         options.replica_count != defaults.replica_count;
-}
-
 Status CheckNewNodeOptions(const HostOptions& options, uint32_t node_count) {
   if (options.credentials_file.empty()) return MakeArgumentError("new nodes need --credentials");
   if (options.seeds.empty() && !options.bootstrap) {
@@ -77,7 +70,7 @@ Status CheckNewNodeOptions(const HostOptions& options, uint32_t node_count) {
     return MakeArgumentError("--credentials {} has the role {}; nodes need the role node",
                              QuoteText(options.credentials_file), GetRoleName(role));
   }
-  RIDGEWAY_RETURN_IF_ERROR(CheckPortRange(options.base_port, node_count));
+  RIDGEWAY_RETURN_IF_ERROR(CheckPortRange(options.GetBasePort(), node_count));
   return CheckSeedSyntax(options.seeds);
 }
 
@@ -144,7 +137,7 @@ Result<BootstrapSettings> GetBootstrapSettings(const NodeDirectory& first_node,
                                                const HostOptions& options) {
   if (!first_node.IsConfigured()) {
     return BootstrapSettings{options.seeds, options.credentials_file,
-                             options.addresses.advertise_host, options.base_port};
+                             options.addresses.advertise_host, options.GetBasePort()};
   }
   const std::filesystem::path path = first_node.GetConfigPath();
   RIDGEWAY_ASSIGN_OR_RETURN(seeds, ReadConfigStrings(path, "seeds"));
@@ -214,7 +207,6 @@ Result<NodeSet> ConfigureHost(const HostOptions& options) {
   std::filesystem::create_directories(options.directory);
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, NodeSet::Open(options.directory));
   const size_t existing_count = nodes.ListNodes().size();
-  if (HasNewNodeOptions(options)) nodes.ReportUnchangedNodes();
   const uint32_t node_count =
       options.node_count.value_or(existing_count == 0 ? GetDefaultNodeCount(options) : 0);
   if (options.bootstrap && !nodes.IsBootstrapped()) {
@@ -223,10 +215,25 @@ Result<NodeSet> ConfigureHost(const HostOptions& options) {
   }
   RIDGEWAY_RETURN_IF_ERROR(ConfigureNewNodes(nodes, options, node_count));
   if (options.bootstrap) {
-    RIDGEWAY_RETURN_IF_ERROR(nodes.BootstrapOnce(
-        GetInitialNodeCount(options, nodes.ListNodes().size()), options.replica_count));
+    RIDGEWAY_RETURN_IF_ERROR(
+        nodes.BootstrapOnce(GetInitialNodeCount(options, nodes.ListNodes().size()),
+                            options.replica_count.value_or(kDefaultReplicaCount)));
   }
   return std::move(nodes);
+}
+
+Status CheckHostOptionsAreInEffect(const NodeSet& nodes, const HostOptions& options) {
+  return CheckOptionsAreInEffect(nodes, {.credentials_file = options.credentials_file,
+                                         .seeds = options.seeds,
+                                         .listen_host = options.addresses.listen_host,
+                                         .advertise_host = options.addresses.advertise_host,
+                                         .metrics_host = options.metrics_host,
+                                         .base_port = options.base_port.value_or(0),
+                                         .failure_domain = options.failure_domain,
+                                         .memory_limit_mib = options.memory_limit_mib,
+                                         .thread_count = options.thread_count.value_or(0),
+                                         .pins_nodes = options.pins_nodes,
+                                         .replica_count = options.replica_count.value_or(0)});
 }
 
 Status StartHost(NodeSet& nodes, Duration timeout) {

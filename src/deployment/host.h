@@ -13,13 +13,15 @@
 namespace ridgeway {
 
 struct HostOptions {
+  uint16_t GetBasePort() const { return base_port.value_or(kDefaultBasePort); }
+
   std::string directory = "/var/lib/ridgeway";
   std::string credentials_file;  // With the node role.
   std::vector<std::string> seeds;
   std::optional<uint32_t> node_count;  // Default: as many as fill the cores, or the existing nodes.
-  uint16_t base_port = kDefaultBasePort;
+  std::optional<uint16_t> base_port;
   HostAddresses addresses;
-  std::string metrics_host = "127.0.0.1";
+  std::string metrics_host;              // Default: 127.0.0.1.
   std::string failure_domain;            // Default: the host name.
   uint32_t memory_limit_mib = 0;         // For each node. 0: the node's default.
   std::optional<uint32_t> thread_count;  // For each new node; see NodeSet::ChooseThreadCount.
@@ -32,11 +34,14 @@ struct HostOptions {
 
   bool bootstrap = false;                      // For the first host of a new cluster only.
   std::optional<uint32_t> initial_node_count;  // Default: `node_count`.
-  uint32_t replica_count = 3;
+  std::optional<uint32_t> replica_count;
 };
 
 // Writes the configuration of the nodes that have none, and bootstraps if `options` says so.
 Result<NodeSet> ConfigureHost(const HostOptions& options);
+
+// See CheckOptionsAreInEffect.
+Status CheckHostOptionsAreInEffect(const NodeSet& nodes, const HostOptions& options);
 
 // Starts the nodes that are down, and waits until each accepts connections. They join in the
 // background, so the hosts may start in any order.

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
+#include "deployment/node_options_check.h"
 #include "deployment/node_set.h"
 #include "deployment/port_probe.h"
 #include "deployment/removed_nodes.h"
@@ -123,14 +124,11 @@ Status PrepareCluster(const NodeSet& nodes, const LocalClusterOptions& options) 
     RIDGEWAY_RETURN_IF_ERROR(
         InitializeCluster(nodes.path(), options.base_port.value_or(kDefaultBasePort), last_number));
   }
-  if (options.memory_limit_mib > 0 || options.pins_nodes || options.thread_count ||
-      options.replica_count != LocalClusterOptions().replica_count) {
-    nodes.ReportUnchangedNodes();
-  }
   // Without --nodes, a node whose directory was deleted stays deleted.
   RIDGEWAY_RETURN_IF_ERROR(
       ConfigureNodes(nodes, options, options.node_count ? 1 : highest_number + 1, last_number));
-  RIDGEWAY_RETURN_IF_ERROR(nodes.BootstrapOnce(last_number, options.replica_count));
+  RIDGEWAY_RETURN_IF_ERROR(
+      nodes.BootstrapOnce(last_number, options.replica_count.value_or(kDefaultReplicaCount)));
   if (std::ranges::any_of(nodes.ListNodes(), &NodeDirectory::HasData)) return Status();
   return MakeArgumentError("every data directory in {} is empty; delete it to start a new cluster",
                            QuoteText(nodes.path().native()));
@@ -148,7 +146,11 @@ Status CheckServing(const pb::StatusReply& status, const std::vector<NodeDirecto
       return node.DescribeFailure("has not joined");
     }
   }
-  if (!status.serving()) return Status(ErrorCode::kUnavailable, "a shard has no leader");
+  if (!status.serving()) {
+    std::string message = "a shard has no leader";
+    for (const std::string& warning : status.warnings()) message += "; " + warning;
+    return Status(ErrorCode::kUnavailable, std::move(message));
+  }
   if (status.shards_size() >= std::ssize(nodes)) return Status();
   return Status(ErrorCode::kUnavailable, fmt::format("there are {} shards for {} nodes",
                                                      status.shards_size(), nodes.size()));
@@ -212,6 +214,12 @@ Result<LocalClusterSummary> StartLocalCluster(const LocalClusterOptions& options
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, NodeSet::Open(options.directory));
   const bool is_new_cluster = !nodes.IsBootstrapped();
   RIDGEWAY_RETURN_IF_ERROR(PrepareCluster(nodes, options));
+  // The nodes start nevertheless, since a boot script may repeat an outdated option.
+  const Status options_status =
+      CheckOptionsAreInEffect(nodes, {.memory_limit_mib = options.memory_limit_mib,
+                                      .thread_count = options.thread_count.value_or(0),
+                                      .pins_nodes = options.pins_nodes,
+                                      .replica_count = options.replica_count.value_or(0)});
   if (options.accepts_copies) RIDGEWAY_RETURN_IF_ERROR(nodes.AcceptCopies());
   const Result<size_t> shard_count =
       WaitUntilServing(nodes, is_new_cluster || options.added_node_count > 0, timeout);
@@ -220,6 +228,7 @@ Result<LocalClusterSummary> StartLocalCluster(const LocalClusterOptions& options
     if (is_new_cluster) (void)NodeSet::StopNodes(nodes.ListNodes(), 10s);
     return shard_count.status();
   }
+  RIDGEWAY_RETURN_IF_ERROR(options_status);
   return LocalClusterSummary{.client_config_path = nodes.path() / "client.toml",
                              .node_count = nodes.ListNodes().size(),
                              .started_node_count = nodes.GetSpawnedNodeCount(),

@@ -64,19 +64,15 @@ bool NodeSet::IsBootstrapped() const {
 uint32_t NodeSet::ChooseThreadCount(uint32_t node_count) const {
   const std::vector<NodeDirectory> nodes = ListNodes();
   if (!nodes.empty()) {
-    const Result<uint32_t> thread_count = ReadThreadCount(nodes.back().GetConfigPath());
-    return thread_count.ok() ? *thread_count : 1;
+    const Result<NodeSettings> settings = ReadNodeSettings(nodes.back().GetConfigPath());
+    return settings.ok() ? settings->thread_count : 1;
   }
   return CountCoresWithinQuota() >= 2 * node_count ? 2 : 1;
 }
 
-void NodeSet::ReportUnchangedNodes() const {
-  const size_t node_count = ListNodes().size();
-  if (node_count == 0) return;
-  PrintMessage(fmt::format(
-      "{} existing nodes keep their node.toml: the options apply only to new nodes, and "
-      "--replicas only to a new cluster",
-      node_count));
+std::optional<uint32_t> NodeSet::ReadReplicaCount() const {
+  const Result<uint32_t> count = ReadConfigInteger(path_ / kBootstrapMarkerName, "replica_count");
+  return count.ok() ? std::optional(*count) : std::nullopt;
 }
 
 Status NodeSet::BootstrapOnce(uint32_t initial_node_count, uint32_t replica_count) const {
@@ -87,7 +83,9 @@ Status NodeSet::BootstrapOnce(uint32_t initial_node_count, uint32_t replica_coun
   }
   RIDGEWAY_RETURN_IF_ERROR(GetNode(1).Bootstrap(initial_node_count, replica_count));
   return WriteTextFile(path_ / kBootstrapMarkerName,
-                       "A cluster was bootstrapped here. This file prevents a second one.\n");
+                       fmt::format("# A cluster was bootstrapped here. This file prevents a second "
+                                   "one.\nreplica_count = {}\n",
+                                   replica_count));
 }
 
 Status NodeSet::AcceptCopies() const {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/descriptor.h"
@@ -16,6 +17,7 @@ namespace ridgeway {
 // Node N listens on base_port + 2 * (N - 1), and serves its metrics on the next port.
 inline constexpr uint32_t kMaxNodesPerHost = 500;
 inline constexpr uint16_t kDefaultBasePort = 7000;
+inline constexpr uint32_t kDefaultReplicaCount = 3;
 constexpr uint32_t GetListenPort(uint16_t base_port, uint32_t node_number) {
   return base_port + 2 * (node_number - 1);
 }
@@ -43,8 +45,8 @@ class NodeSet {
   // otherwise 2 if the host has two cores for each node.
   uint32_t ChooseThreadCount(uint32_t node_count) const;
 
-  // Tells the user that the command's options do not change the existing nodes, if there are any.
-  void ReportUnchangedNodes() const;
+  // Returns nothing unless the cluster was bootstrapped here, by a release after 0.3.0.
+  std::optional<uint32_t> ReadReplicaCount() const;
 
   // Makes node 1 the first node of a new cluster, unless that was done in this directory before.
   Status BootstrapOnce(uint32_t initial_node_count, uint32_t replica_count) const;

@@ -131,7 +131,8 @@ Status TargetCluster::StartNode(const NodeDirectory& node) const {
 // The node inherits the group id, the cores and the scheduling policy of the calling thread.
 Status TargetCluster::ConfigureSpawningThread(const NodeDirectory& node) const {
   if (cpu_set_t cores; pins_nodes_ && sched_getaffinity(0, sizeof(cores), &cores) == 0) {
-    RIDGEWAY_ASSIGN_OR_RETURN(thread_count, ReadThreadCount(node.GetConfigPath()));
+    RIDGEWAY_ASSIGN_OR_RETURN(settings, ReadNodeSettings(node.GetConfigPath()));
+    const uint32_t thread_count = settings.thread_count;
     const int64_t core_count = std::ssize(nodes_) * thread_count;
     for (int core = CPU_SETSIZE - 1; CPU_COUNT(&cores) > core_count; --core) {
       CPU_CLR(core, &cores);

@@ -57,6 +57,7 @@ Status RunHostConfigure(Session& session, const HostOptions& options) {
   HostOptions service_options = options;
   service_options.has_service_manager = true;
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, ConfigureHost(service_options));
+  RIDGEWAY_RETURN_IF_ERROR(CheckHostOptionsAreInEffect(nodes, options));
   const size_t count = nodes.ListNodes().size();
   return session.PrintResult(fmt::format(R"({{"node_count": {}}})", count),
                              fmt::format("{0} nodes are configured. To run them under systemd:\n"
@@ -66,8 +67,11 @@ Status RunHostConfigure(Session& session, const HostOptions& options) {
 
 Status RunHostStart(Session& session, const HostOptions& options) {
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, ConfigureHost(options));
+  // The nodes start nevertheless, since a boot script may repeat an outdated option.
+  const Status options_status = CheckHostOptionsAreInEffect(nodes, options);
   if (options.accepts_copies) RIDGEWAY_RETURN_IF_ERROR(nodes.AcceptCopies());
   RIDGEWAY_RETURN_IF_ERROR(StartHost(nodes, session.GetTimeout(kStartTimeout)));
+  RIDGEWAY_RETURN_IF_ERROR(options_status);
   const size_t count = nodes.ListNodes().size();
   return session.PrintResult(
       fmt::format(R"({{"node_count": {}, "started_node_count": {}}})", count,
