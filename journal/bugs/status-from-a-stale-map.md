@@ -13,3 +13,5 @@ the first `status` after `cluster add` lacked the new node in 2 of 3 runs.
 **Limits.** After the timeout, the reply uses the old map as before. Above 64 nodes the reports come from the controller's table, so they may be too old to show the lag. `top` and `routes` do not wait.
 
 **Test.** `test_status_from_a_removed_node_shows_the_latest_change`.
+
+**`top`** now collects its reports in the same way (`TopFetchesTheMapThatOtherNodesReport`). `route` still answers from the seed's table: any credential may ask it over UDP, so it must not cost a message to each node.

@@ -236,7 +236,7 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
   }
   switch (request.kind_case()) {
     case pb::ControlRequest::kStatus:
-      return GetStatus(timeout, /*may_fetch_map=*/true, std::move(done));
+      return GetStatus(timeout, std::move(done));
     case pb::ControlRequest::kTop:
       return GetTop(timeout, std::move(done));
     case pb::ControlRequest::kListRoutes:
@@ -284,27 +284,36 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
 
 // The local map may lag: a removed node gets no updates, and fetches them only after its reports.
 // The second collection includes the nodes that only the newer map has.
-void ControlService::GetStatus(Duration timeout, bool may_fetch_map, DoneCallback done) {
-  auto on_reports = [this, may_fetch_map, deadline = loop_.Now() + timeout,
-                     done = std::move(done)](const std::vector<pb::NodeReport>& reports) mutable {
-    const ClusterMap& map = dependencies_.copy.map();
+void ControlService::CollectReports(ReportCollector::Detail detail, Duration timeout,
+                                    ReportCollector::DoneCallback done) {
+  auto on_reports = [this, detail, deadline = loop_.Now() + timeout,
+                     done = std::move(done)](std::vector<pb::NodeReport> reports) mutable {
     const auto newest = std::ranges::max_element(reports, {}, &pb::NodeReport::map_version);
     const TimePoint fetch_deadline = loop_.Now() + kMapFetchTimeout;
-    if (may_fetch_map && newest != reports.end() && newest->map_version() > map.version() &&
-        fetch_deadline + kMapFetchTimeout < deadline) {
-      dependencies_.map_relay.ExpectVersion(newest->map_version(), newest->node());
-      return WaitForMapVersion(newest->map_version(), fetch_deadline,
-                               [this, deadline, done = std::move(done)]() mutable {
-                                 GetStatus(std::max(deadline - loop_.Now(), kMapFetchTimeout),
-                                           /*may_fetch_map=*/false, std::move(done));
-                               });
+    if (newest == reports.end() || newest->map_version() <= dependencies_.copy.map().version() ||
+        fetch_deadline + kMapFetchTimeout >= deadline) {
+      return done(std::move(reports));
     }
+    dependencies_.map_relay.ExpectVersion(newest->map_version(), newest->node());
+    WaitForMapVersion(newest->map_version(), fetch_deadline,
+                      [this, detail, deadline, done = std::move(done)]() mutable {
+                        dependencies_.collector.Collect(
+                            detail, std::max(deadline - loop_.Now(), kMapFetchTimeout),
+                            std::move(done));
+                      });
+  };
+  dependencies_.collector.Collect(detail, timeout, std::move(on_reports));
+}
+
+void ControlService::GetStatus(Duration timeout, DoneCallback done) {
+  auto on_reports = [this,
+                     done = std::move(done)](const std::vector<pb::NodeReport>& reports) mutable {
     pb::ControlReply reply;
     *reply.mutable_status() = BuildClusterStatus(dependencies_.copy, reports);
     reply.mutable_status()->set_cluster_id(dependencies_.cluster_id);
     done(std::move(reply));
   };
-  dependencies_.collector.Collect(ReportCollector::Detail::kStatus, timeout, std::move(on_reports));
+  CollectReports(ReportCollector::Detail::kStatus, timeout, std::move(on_reports));
 }
 
 void ControlService::WaitForMapVersion(uint64_t version, TimePoint deadline, Task done) {
@@ -338,8 +347,7 @@ void ControlService::GetTop(Duration timeout, DoneCallback done) {
     BuildTopReplyInBackground(loop_, dependencies_.copy, std::move(reports),
                               guard_.Wrap(std::move(done)));
   };
-  dependencies_.collector.Collect(ReportCollector::Detail::kShardLoads, timeout,
-                                  std::move(on_reports));
+  CollectReports(ReportCollector::Detail::kShardLoads, timeout, std::move(on_reports));
 }
 
 // The local map may lack the newest revocation, but a backup must work without the controller.

@@ -55,8 +55,10 @@ class ControlService {
   void RunAdminRequest(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
   // For ChangeKind::kShardSteps.
   void OrderShardSteps(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
-  // With `may_fetch_map`, starts again after a fetch if a node reports a newer map.
-  void GetStatus(Duration timeout, bool may_fetch_map, DoneCallback done);
+  // If a node reports a newer map, fetches it and collects the reports once more.
+  void CollectReports(ReportCollector::Detail detail, Duration timeout,
+                      ReportCollector::DoneCallback done);
+  void GetStatus(Duration timeout, DoneCallback done);
   // Runs `done` when the local map has `version`, or at `deadline`.
   void WaitForMapVersion(uint64_t version, TimePoint deadline, Task done);
   bool KnowsOfHistoryConflict() const;

@@ -76,6 +76,32 @@ TEST_F(LaggingNodeTest, MigrationMovesANewNestedPartition) {
   EXPECT_EQ(route.shard(), remote_shards[1]);
 }
 
+TEST_F(LaggingNodeTest, TopFetchesTheMapThatOtherNodesReport) {
+  size_t node_index = 0;
+  while (HasReplica(node_index, kControllerGroup)) ++node_index;
+  const auto get_map_version = [&](size_t index) {
+    return test_.cluster().FindMember(index)->map_copy().map().version();
+  };
+  const Address address = test_.cluster().GetMachine(node_index).GetAddress();
+  test_.simulator().GetNetwork().SetFilter([address](const Message& message) {
+    return message.destination != address ||
+           message.bytes.find("/unique") == std::string_view::npos;
+  });
+  test_.Mkdir("/unique");
+  pb::ControlRequest request;
+  request.mutable_split()->set_path("/unique");
+  request.mutable_split()->set_fragment_count(1);
+  const size_t leader_index = test_.GetLeaderIndex(kControllerGroup);
+  ASSERT_TRUE(test_.cluster().ControlAt(leader_index, request).ok());
+  test_.simulator().RunFor(1s);
+  const uint64_t expected_version = get_map_version(leader_index);
+  ASSERT_LT(get_map_version(node_index), expected_version);
+  test_.UnblockCalls();
+  request.mutable_top();
+  ASSERT_TRUE(test_.cluster().ControlAt(node_index, request).ok());
+  EXPECT_GE(get_map_version(node_index), expected_version);
+}
+
 // The leader of the shard of /hot reaches the other nodes, but its calls to the controller fail.
 class UnreachableControllerTest : public LaggingNodeTest {
  protected:
