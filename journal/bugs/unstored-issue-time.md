@@ -25,3 +25,12 @@ copy, which shards accept for five more minutes. The nodes' own clocks and the d
 
 **Cost.** After such a step, or an outage of over 12 hours, a new client's first write waits for the controller's next periodic work (0.25 to 1 s). If the controller
 has stored nothing for 12 hours, a node that restarts reports no time for 5 s.
+
+## The timeout is gone
+
+The 5 s existed only so that writes do not need the controller. But any disk is evidence enough, since after a restart all nodes adopt the highest time. So a node now writes such a step to its own file `issue-time`,
+and reports it once either that file or the map has it. While all disks stall, no node reports it, and no write could succeed anyway.
+
+**Tests.** `ClientWritesAfterAPowerLossErasesALongUnstoredClockStep`, the former expected failure, and `ClientWritesAfterARestartThatEndsAClockStepWithoutTheController`.
+
+**Limits.** A node whose write of the file fails, as on a full disk, reports the step regardless, because deletes need the time. The step is also lost if the nodes that stored it stay down.

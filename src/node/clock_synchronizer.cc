@@ -25,10 +25,9 @@ constexpr Duration kDistantFuture = std::chrono::years(250);
 constexpr Duration kMaxSteadyStep = 10ms;
 
 // After a restart of all nodes, shards refuse a client that is 24 hours ahead of the stored issue
-// time. So clients learn of a larger step than this one only once the controller has stored it, or
-// after the timeout, because writes must not need the controller.
+// time. So clients learn of a larger step than this one only once the controller or this node has
+// stored it.
 constexpr Duration kMaxUnstoredStep = 12h;
-constexpr Duration kStepStorageTimeout = 5s;
 
 // With its own, a node has the three failure domains that a median needs.
 constexpr size_t kSuccessorDomainCount = 2;
@@ -68,7 +67,8 @@ std::vector<Duration> CollectVotes(const ValuesByClock& values_by_clock, Chooser
 
 }  // namespace
 
-ClockSynchronizer::ClockSynchronizer(EventLoop& loop, PeerMessenger& messenger, const MapCopy& copy,
+ClockSynchronizer::ClockSynchronizer(EventLoop& loop, FileSystem& file_system, uint64_t cluster_id,
+                                     PeerMessenger& messenger, const MapCopy& copy,
                                      const LocalReplicas& replicas, const std::string& boot_id,
                                      std::function<void(const ClusterTime&)> on_estimated)
     : loop_(loop),
@@ -78,7 +78,14 @@ ClockSynchronizer::ClockSynchronizer(EventLoop& loop, PeerMessenger& messenger, 
       on_estimated_(std::move(on_estimated)),
       attribution_(copy, messenger.local_node(), boot_id),
       wall_offset_(ReadLocalOffset(loop.Now())),
+      issue_time_file_(loop, file_system, cluster_id),
       timer_(loop) {}
+
+void ClockSynchronizer::Start() {
+  issue_time_file_.Load();
+  AdvanceIssueTime(issue_time_file_.time_us());
+  RunRound();
+}
 
 // A clock that is right is more precise than the estimate.
 Duration ClockSynchronizer::GetWallTime(TimePoint now) const {
@@ -125,15 +132,19 @@ void ClockSynchronizer::AdvanceIssueTime(int64_t time_us) {
   issue_offset_us_ += step_us;
   if (step_us > kMaxSteadyStep / 1us) issue_time_stepped_at_ = loop_.Now();
   if (step_us > kMaxClockSkew / 1us) timer_.Start({}, [this] { RunRound(); });
-  if (step_us > kMaxUnstoredStep / 1us) step_storage_deadline_ = loop_.Now() + kStepStorageTimeout;
 }
 
+// Deletes need the time on a full disk too.
 bool ClockSynchronizer::CanReportIssueTime() const {
-  const TimePoint now = loop_.Now();
+  return IsSynchronized() && (!HasUnstoredStep() || issue_time_file_.has_failed());
+}
+
+bool ClockSynchronizer::HasUnstoredStep() const {
   // It is 0 in a new cluster, and under the controller of an earlier release.
-  const int64_t stored_time_us = copy_.map().settings().min_issue_time_us();
-  return IsSynchronized() && (now >= step_storage_deadline_ || stored_time_us == 0 ||
-                              GetIssueTimeUs(now) - stored_time_us <= kMaxUnstoredStep / 1us);
+  const int64_t map_time_us = copy_.map().settings().min_issue_time_us();
+  return map_time_us != 0 &&
+         GetIssueTimeUs(loop_.Now()) - std::max(map_time_us, issue_time_file_.time_us()) >
+             kMaxUnstoredStep / 1us;
 }
 
 bool ClockSynchronizer::LeadsWithoutOtherClocks() const {
@@ -160,6 +171,7 @@ void ClockSynchronizer::RunRound() {
     ExtendSynchronization(loop_.Now() + kReadingLifetime);
   }
   EstimateWallTime();
+  if (HasUnstoredStep()) issue_time_file_.Store(GetIssueTimeUs(loop_.Now()));
   SendQueries();
   timer_.Start(IsSynchronized() && HasWallTime() ? kRoundInterval : kUnsynchronizedRoundInterval,
                [this] { RunRound(); });

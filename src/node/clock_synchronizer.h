@@ -9,6 +9,7 @@
 
 #include "node/clock_attribution.h"
 #include "node/cluster_map/map_copy.h"
+#include "node/issue_time_file.h"
 #include "node/local_replicas.h"
 #include "node/rpc/peer_messenger.h"
 #include "runtime/cluster_time.h"
@@ -24,12 +25,13 @@ namespace ridgeway {
 class ClockSynchronizer final : public ClusterTime {
  public:
   // `on_estimated` may be null.
-  ClockSynchronizer(EventLoop& loop, PeerMessenger& messenger, const MapCopy& copy,
-                    const LocalReplicas& replicas, const std::string& boot_id,
+  ClockSynchronizer(EventLoop& loop, FileSystem& file_system, uint64_t cluster_id,
+                    PeerMessenger& messenger, const MapCopy& copy, const LocalReplicas& replicas,
+                    const std::string& boot_id,
                     std::function<void(const ClusterTime&)> on_estimated);
 
-  // Requires that `replicas` is open.
-  void Start() { RunRound(); }
+  // Blocks. Requires that `replicas` is open.
+  void Start();
 
   void HandleQuery(NodeId sender, const pb::ClockQuery& query);
   void HandleAnswer(NodeId sender, const pb::ClockAnswer& answer);
@@ -70,6 +72,7 @@ class ClockSynchronizer final : public ClusterTime {
   void AddSuccessors(std::vector<NodeId>& peers) const;
   void EstimateWallTime();
   std::optional<Duration> FindConfirmedOffset() const;
+  bool HasUnstoredStep() const;
   bool LeadsWithoutOtherClocks() const;
   void ExtendSynchronization(TimePoint end_time);
   Duration ReadLocalOffset(TimePoint now) const;
@@ -85,7 +88,7 @@ class ClockSynchronizer final : public ClusterTime {
   bool is_confirmed_ = false;  // Of `wall_offset_`.
   int64_t issue_offset_us_ = 0;
   TimePoint issue_time_stepped_at_ = loop_.Now();
-  TimePoint step_storage_deadline_ = TimePoint::min();
+  IssueTimeFile issue_time_file_;
   bool is_tied_ = false;
   bool has_wall_time_ = false;
   bool has_replayed_logs_ = false;

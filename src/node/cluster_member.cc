@@ -49,8 +49,8 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
       identity_(std::move(identity)),
       messenger_(runtime.loop, runtime.peer_network, *this, identity_.cluster().id(), id(),
                  options.address),
-      clock_(runtime.loop, messenger_, copy_, replicas_, options.process.boot_id(),
-             options.on_time_estimated),
+      clock_(runtime.loop, runtime.file_system, identity_.cluster().id(), messenger_, copy_,
+             replicas_, options.process.boot_id(), options.on_time_estimated),
       copy_(
           runtime.loop, clock_, identity_.cluster().hash_seed(), options.relay_fan_out,
           [this](GroupId group) { return replicas_.FindLeader(group); },

@@ -11,7 +11,8 @@ namespace ridgeway {
 bool IsNodeFileName(std::string_view name) {
   if (name == kMapLogFileName) return true;
   for (const std::string atomic_name :
-       {kIdentityFileName, kClusterMapFileName, kMapConflictsFileName, wal::kManifestName}) {
+       {kIdentityFileName, kClusterMapFileName, kMapConflictsFileName, kIssueTimeFileName,
+        wal::kManifestName}) {
     if (name == atomic_name || name == atomic_name + kSecondCopySuffix) return true;
   }
   if (!name.starts_with(kSnapshotFilePrefix)) return wal::ParseSegmentName(name).has_value();

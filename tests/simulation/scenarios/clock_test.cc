@@ -214,17 +214,29 @@ TEST_P(ClockScenarioTest, ClientWritesAfterAPowerLossErasesAClockStep) {
   UseEveryShard();
 }
 
-// For a step of over 24 hours: the nodes report it unstored after 5 s, and only the client keeps
-// it.
-TEST_P(ClockScenarioTest, KnownIssuePowerLossErasesAReportedClockStep) {
+TEST_P(ClockScenarioTest, ClientWritesAfterAPowerLossErasesALongUnstoredClockStep) {
   EraseClockStep(8s);
-  const ErrorCode create_code = test_.Wait(test_.StartCreate("/1/first"));
-  if (GetParam() > 24h) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_code, ErrorCode::kOk), "create_code");
-  } else {
-    EXPECT_EQ(create_code, ErrorCode::kOk);
-  }
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/1/first")), ErrorCode::kOk);
   test_.simulator().RunFor(3min);
+  UseEveryShard();
+}
+
+// Only the nodes' own files have the step.
+TEST_P(ClockScenarioTest, ClientWritesAfterARestartThatEndsAClockStepWithoutTheController) {
+  std::vector<size_t> stopped_indexes;
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    if (test_.cluster().FindMember(index)->replicas().members().contains(kControllerGroup)) {
+      stopped_indexes.push_back(index);
+    }
+  }
+  for (const size_t index : stopped_indexes) test_.cluster().GetMachine(index).Kill();
+  JumpClocks(kNodeCount, GetParam());
+  test_.simulator().RunFor(8s);
+  test_.ReplaceClient(2s);
+  test_.Lookup("/1");  // Fetches the issue time, whether or not the shard has a majority.
+  JumpClocks(kNodeCount, -GetParam());
+  for (const size_t index : stopped_indexes) test_.cluster().StartNode(index);
+  RestartCluster();
   UseEveryShard();
 }
 
