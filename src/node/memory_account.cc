@@ -29,6 +29,11 @@ constexpr double kReactionUpdateCount = 3;
 // The fraction of its maximum to which the state must shrink before it may grow again.
 constexpr double kResumeStateFraction = 0.95;
 
+// The maximum is measured again if the resident size with a state of that size has been below this
+// fraction of the limit for so many updates (10 s).
+constexpr double kOutdatedMaxStateFraction = 0.835;
+constexpr uint32_t kOutdatedMaxStateUpdateCount = 80;
+
 }  // namespace
 
 void MemoryAccount::Update(uint64_t resident_bytes, uint64_t state_bytes, bool is_loading) {
@@ -37,7 +42,7 @@ void MemoryAccount::Update(uint64_t resident_bytes, uint64_t state_bytes, bool i
   const double lasting_fraction =
       static_cast<double>(resident_bytes - std::min(resident_bytes, transient_bytes_)) /
       limit_bytes_;
-  if (lasting_fraction < kResumeFraction) {
+  if (lasting_fraction < kResumeFraction || IsMaxStateOutdated(lasting_fraction, state_bytes)) {
     max_state_bytes_.reset();
   } else if (!is_loading &&
              lasting_fraction >= (max_state_bytes_ ? next_fraction_ : kSoftLimitFraction)) {
@@ -66,6 +71,18 @@ void MemoryAccount::Update(uint64_t resident_bytes, uint64_t state_bytes, bool i
   budget_.growth_bytes = is_growing_too_fast ? 0 : budget_.eventual_growth_bytes;
   UpdateStateHeadroom(fraction, state_bytes, is_loading);
   ReserveReplayMemory(state_bytes);
+}
+
+// Buffers may have taken the resident size to the soft limit, and have been freed since.
+bool MemoryAccount::IsMaxStateOutdated(double lasting_fraction, uint64_t state_bytes) {
+  const bool has_unused_memory =
+      max_state_bytes_ &&
+      lasting_fraction +
+              static_cast<double>(std::max(*max_state_bytes_, state_bytes) - state_bytes) /
+                  limit_bytes_ <
+          kOutdatedMaxStateFraction;
+  unused_memory_update_count_ = has_unused_memory ? unused_memory_update_count_ + 1 : 0;
+  return unused_memory_update_count_ >= kOutdatedMaxStateUpdateCount;
 }
 
 // The pages that a removal leaves resident lower the ceiling, but a restarted process lacks them.

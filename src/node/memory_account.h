@@ -54,6 +54,7 @@ class MemoryAccount {
   int64_t GetStateCeilingBytes() const { return static_cast<int64_t>(state_ceiling_bytes_); }
 
  private:
+  bool IsMaxStateOutdated(double lasting_fraction, uint64_t state_bytes);
   void UpdateStateHeadroom(double resident_fraction, uint64_t state_bytes, bool is_loading);
   void ReserveReplayMemory(uint64_t state_bytes);
 
@@ -61,6 +62,7 @@ class MemoryAccount {
   const uint64_t overhead_bytes_;
   std::optional<uint64_t> max_state_bytes_;
   double next_fraction_ = 0;  // Of the limit: the resident size that lowers `max_state_bytes_`.
+  uint32_t unused_memory_update_count_ = 0;  // Consecutive ones; see IsMaxStateOutdated.
   std::optional<double> previous_fraction_;
   uint64_t exempt_bytes_ = 0;
   uint64_t transient_bytes_ = 0;

@@ -1,6 +1,5 @@
 #include "node/memory_account.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace ridgeway {
@@ -35,13 +34,19 @@ TEST(MemoryAccountTest, PinnedPagesDoNotMakeTheNodeFull) {
   EXPECT_EQ(account.GetBudget().eventual_growth_bytes, 0);
 }
 
-// A known issue: the maximum of the state is reset only below 80%.
-TEST(MemoryAccountTest, KnownIssuePeakOfBuffersLowersTheCapacity) {
+TEST(MemoryAccountTest, PeakOfBuffersDoesNotLowerTheCapacity) {
   MemoryAccount account(1000);
   account.Update(860, 650);
   ASSERT_TRUE(account.IsExhausted());
   for (int count = 0; count < 200; ++count) account.Update(810, 650);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(account.IsExhausted()), "IsExhausted");
+  EXPECT_FALSE(account.IsExhausted());
+}
+
+TEST(MemoryAccountTest, FewDeletesLeaveTheNodeFull) {
+  MemoryAccount account(1000);
+  account.Update(850, 750);
+  for (int count = 0; count < 200; ++count) account.Update(825, 725);
+  EXPECT_TRUE(account.IsExhausted());
 }
 
 TEST(MemoryAccountTest, GrowthNearTheLimitStopsEvenASmallerState) {
