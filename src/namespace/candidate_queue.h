@@ -21,6 +21,7 @@ class CandidateQueue {
   uint64_t location_count() const { return queue_.header().location_count(); }
   uint64_t record_count() const { return queue_.header().record_count(); }
 
+  void EnableRecordsByWidth() { queue_.EnableRecordsByWidth(); }
   void Push(std::span<const Location> locations, EntryTree& tree) { queue_.Push(locations, tree); }
   void Remove(uint64_t first, uint64_t end, EntryTree& tree);
   void RemoveIf(uint64_t first, uint64_t end, absl::FunctionRef<bool(uint64_t)> is_removed,

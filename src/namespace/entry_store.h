@@ -88,6 +88,12 @@ class EntryStore {
 
   const CandidateQueue& candidate_queue() const { return candidate_queue_; }
 
+  // See kRecordsByWidthFeatureVersion.
+  void EnableRecordsByWidth() {
+    garbage_queue_.EnableRecordsByWidth();
+    candidate_queue_.EnableRecordsByWidth();
+  }
+
   // Queues those locations of `file` that are not `kept`: as candidates if the file is shared.
   void QueueLocations(const Entry& file, std::span<const Location> kept);
   // Does so only if the garbage queue is enabled.

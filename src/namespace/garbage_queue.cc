@@ -9,6 +9,7 @@
 #include "base/coding.h"
 #include "base/ids.h"
 #include "base/injected_bug.h"
+#include "namespace/location_runs.h"
 #include "namespace/timestamp_list.h"
 #include "protocol/garbage_messages.h"
 
@@ -289,7 +290,13 @@ void GarbageQueue::PutRecord(uint64_t first, std::span<const Location> locations
 }
 
 void GarbageQueue::FlushTail(EntryTree& tree) {
-  PutRecord(GetTailSequence(), tail_, tree);
+  const std::vector<size_t> run_ends =
+      has_records_by_width_ ? DivideLocationsByWidth(tail_) : std::vector{tail_.size()};
+  size_t start = 0;
+  for (const size_t end : run_ends) {
+    PutRecord(GetTailSequence() + start, std::span(tail_).subspan(start, end - start), tree);
+    start = end;
+  }
   tail_.clear();
 }
 

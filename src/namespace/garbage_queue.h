@@ -14,6 +14,9 @@ namespace ridgeway {
 // From this version on, a shard delivers only the entries below `verified_end`.
 inline constexpr uint32_t kVerifiedGarbageFeatureVersion = 7;
 
+// From this version on, the queues store locations of different widths in separate records.
+inline constexpr uint32_t kRecordsByWidthFeatureVersion = 7;
+
 // The locations that a shard's files have released, until a reader acknowledges them.
 // Deterministic.
 //
@@ -58,6 +61,7 @@ class GarbageQueue {
 
   // Merges old timestamps, and drops the oldest at the limit, which can only postpone a delivery.
   void AddTimestamp(const pb::GarbageTimestamp& timestamp);
+  void ClearTimestamps() { header_.clear_timestamps(); }
 
   // Returns the end of the sequences whose present delay has passed by both clocks.
   uint64_t GetDueEnd(int64_t issue_time_us, int64_t wall_time_us) const;
@@ -71,6 +75,9 @@ class GarbageQueue {
   void RaiseVerifiedEnd(uint64_t end);
   // Makes all entries unverified, and ends the present verification.
   void ResetVerification();
+
+  // See kRecordsByWidthFeatureVersion. SaveState omits this setting.
+  void EnableRecordsByWidth() { has_records_by_width_ = true; }
 
   // Appends `locations`, whether or not the queue is enabled.
   void Push(std::span<const Location> locations, EntryTree& tree);
@@ -115,6 +122,7 @@ class GarbageQueue {
 
   pb::GarbageQueueHeader header_;
   std::vector<Location> tail_;  // Keeps the tree out of the cost of most deletes.
+  bool has_records_by_width_ = false;
   std::deque<Location> freed_locations_;
   std::vector<pb::GarbageQueueState::FreedBlock> freed_blocks_;
   std::optional<int64_t> unrecorded_release_time_us_;

@@ -5,9 +5,11 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/coverage.h"
 #include "base/injected_bug.h"
 #include "controller/forked_group.h"
+#include "node/replica_memory_limits.h"
 #include "raft/core/membership.h"
 #include "raft/history.h"
 #include "shard/state/command_entry.h"
@@ -82,6 +84,7 @@ Status LocalReplicas::Open(raft::Transport& transport, std::string log_owner) {
   auto host = raft::Host::Open(runtime_.loop, runtime_.file_system, transport, *this,
                                {.node = local_node_, .raft = raft_options, .log = log_options});
   if (!host.ok()) return host.status();
+  RIDGEWAY_RETURN_IF_ERROR(CheckSnapshotsFitMemory(options, (*host)->MeasureStoredSnapshots()));
   host_ = *std::move(host);
   host_->Start();
   return {};

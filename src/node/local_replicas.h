@@ -39,6 +39,7 @@ class LocalReplicas final : private raft::Host::Handler {
   ~LocalReplicas() override;
 
   // Opens the log, as raft::Host::Open does, and starts the replicas. The other methods need this.
+  // Also fails as CheckSnapshotsFitMemory does.
   Status Open(raft::Transport& transport, std::string log_owner);
 
   raft::GroupCaller& caller() const { return dependencies_.replica_context.caller; }

@@ -1,7 +1,9 @@
 #include "node/replica_memory_limits.h"
 
 #include <algorithm>
+#include <cmath>
 
+#include "base/errors.h"
 #include "shard/state/shard_state.h"
 
 namespace ridgeway {
@@ -28,6 +30,10 @@ constexpr double kVerificationCeilingFraction = 0.85;
 constexpr double kMinAllowanceFraction = 0.01;
 // A catch-up adds buffers and free heap space too, which only the next measurement shows.
 constexpr int64_t kHeadroomDivisor = 2;
+// A replica of a shard without a leader applies its log until the resident size reaches this.
+constexpr double kReplayCeilingFraction = 0.98;
+// The advice for a limit that is too low leaves the node this full.
+constexpr double kAdvisedUsageFraction = 0.75;
 // One full node must not stop the splits and the ordinary renames of the whole cluster.
 constexpr uint64_t kMinRouteBytes = 512 << 10;
 // The nodes take up to this many measurements (4 s) to store new routes and report their memory.
@@ -97,8 +103,12 @@ void LimitVerificationMemory(const LocalReplicas& replicas, uint64_t limit_bytes
   }
 }
 
-void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64_t headroom_bytes) {
+void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64_t headroom_bytes,
+                      uint64_t committed_bytes) {
   const int64_t share_count = CountMemoryShares(replicas);
+  const auto overdraft_bytes =
+      static_cast<int64_t>(std::max(kReplayCeilingFraction * limit_bytes - committed_bytes, 0.0) /
+                           kHeadroomDivisor / share_count);
   const auto min_bytes = static_cast<int64_t>(kMinAllowanceFraction * limit_bytes) / share_count;
   for (const auto& [id, member] : replicas.members()) {
     if (!member->context) continue;
@@ -106,7 +116,24 @@ void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64
     allowance_bytes = headroom_bytes > 0 || member->group->IsLeader()
                           ? std::max(headroom_bytes / kHeadroomDivisor / share_count, min_bytes)
                           : std::min(allowance_bytes, min_bytes);
+    member->context->min_state_allowance_bytes =
+        std::min<int64_t>(allowance_bytes, 0) - overdraft_bytes;
   }
+}
+
+// The process's share is less than a full node has had beside its states, so an unchanged limit
+// always passes.
+Status CheckSnapshotsFitMemory(const NodeOptions& options, uint64_t snapshot_bytes) {
+  const uint64_t limit_bytes = options.memory_limit_bytes;
+  const uint64_t process_bytes = std::min(options.process_memory_bytes, limit_bytes / 4);
+  if (limit_bytes == 0 || snapshot_bytes + process_bytes <= limit_bytes) return {};
+  const auto to_mib = [](double byte_count) { return std::ceil(byte_count / (1 << 20)); };
+  return MakeArgumentError(
+      "memory_limit_mib: the limit of {:.0f} MiB is too low to load this node's snapshots of "
+      "{:.0f} MiB; "
+      "set it to at least {:.0f}. The node's data is intact",
+      to_mib(limit_bytes), to_mib(snapshot_bytes),
+      to_mib((snapshot_bytes + options.process_memory_bytes) / kAdvisedUsageFraction));
 }
 
 void LimitRouteGrowth(const LocalReplicas& replicas, uint64_t spare_bytes) {

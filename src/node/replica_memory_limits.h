@@ -19,8 +19,15 @@ void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes, uint6
 void LimitVerificationMemory(const LocalReplicas& replicas, uint64_t limit_bytes,
                              uint64_t resident_bytes);
 
-// Sets ReplicaContext::state_allowance_bytes from MemoryAccount::state_headroom_bytes.
-void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64_t headroom_bytes);
+// Sets ReplicaContext::state_allowance_bytes from MemoryAccount::state_headroom_bytes, and
+// min_state_allowance_bytes from `committed_bytes`: the resident size, plus the snapshots that are
+// being loaded or received.
+void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64_t headroom_bytes,
+                      uint64_t committed_bytes);
+
+// Fails with invalid_argument, and names a sufficient limit, if the node would exceed its memory
+// limit to load snapshot files of `snapshot_bytes` in all.
+Status CheckSnapshotsFitMemory(const NodeOptions& options, uint64_t snapshot_bytes);
 
 // Refills ReplicaContext::route_allowance_bytes, up to the spare memory of the cluster's fullest
 // node. This node's `spare_bytes` apply until the cluster map has that.

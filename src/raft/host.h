@@ -145,6 +145,10 @@ class Host {
   // On the leader of a group, the smallest budget of this node and the voters that are up.
   virtual MemoryBudget GetMemoryBudget(GroupId id) const = 0;
 
+  // The size of the snapshot files that Start will load. Blocks, and requires that Start has not
+  // run.
+  virtual uint64_t MeasureStoredSnapshots() const = 0;
+
   // The size of all states, once the snapshots that are being received or loaded are installed.
   virtual uint64_t GetReservedStateBytes() const = 0;
 

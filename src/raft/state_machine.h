@@ -38,8 +38,9 @@ class SnapshotSource {
 // Why a state machine should get no further command for now.
 enum class MemoryShortage : uint8_t {
   kNone,
-  kTransient,  // It ends without any command, when a view of the state is released.
-  kStateSize,  // The state has outgrown the node.
+  kTransient,     // It ends without any command, when a view of the state is released.
+  kStateSize,     // The state has outgrown the node.
+  kLimitReached,  // Further growth would also take the node above its memory limit.
 };
 
 // Builds a state beside the live one, from the blocks of a SnapshotSource in their order.

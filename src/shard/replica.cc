@@ -441,8 +441,10 @@ raft::MemoryShortage Replica::GetMemoryShortage() const {
   if (tree.HasCopy() && tree.GetPinnedBytes() > node.max_pinned_bytes + node.pinned_reserve_bytes) {
     return raft::MemoryShortage::kTransient;
   }
-  return node.state_allowance_bytes < 0 ? raft::MemoryShortage::kStateSize
-                                        : raft::MemoryShortage::kNone;
+  if (node.state_allowance_bytes >= 0) return raft::MemoryShortage::kNone;
+  return node.state_allowance_bytes > node.min_state_allowance_bytes
+             ? raft::MemoryShortage::kStateSize
+             : raft::MemoryShortage::kLimitReached;
 }
 
 std::unique_ptr<raft::SnapshotSource> Replica::PinSnapshot() {

@@ -54,6 +54,8 @@ struct ReplicaContext {
 
   // What applied entries may still add to the state. A follower applies none while it is negative.
   mutable int64_t state_allowance_bytes = MemoryBudget::kUnlimitedBytes;
+  // From this negative allowance on, it applies none even if its shard then has no leader.
+  int64_t min_state_allowance_bytes = INT64_MIN;
 
   // For the prefixes of routes. See TryReserveRouteMemory.
   mutable uint64_t route_allowance_bytes = MemoryBudget::kUnlimitedBytes;

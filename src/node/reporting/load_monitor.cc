@@ -69,7 +69,8 @@ void LoadMonitor::TakeSample() {
     LimitPinnedPages(replicas_, limit_bytes, used_bytes, unreserved_bytes);
     LimitVerificationMemory(replicas_, limit_bytes, used_bytes);
     LimitStateGrowth(replicas_, limit_bytes,
-                     std::min(memory_account_.state_headroom_bytes(), unreserved_bytes));
+                     std::min(memory_account_.state_headroom_bytes(), unreserved_bytes),
+                     used_bytes + reserved_bytes - std::min(reserved_bytes, state_bytes));
     LimitRouteGrowth(replicas_, memory_account_.GetBudget().write_bytes);
     load_.set_spare_memory_bytes(memory_account_.GetBudget().write_bytes);
   }

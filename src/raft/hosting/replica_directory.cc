@@ -53,6 +53,14 @@ void ReplicaDirectory::StartRecoveredReplicas() {
   }
 }
 
+uint64_t ReplicaDirectory::MeasureStoredSnapshots() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [id, group] : recovered_groups_) {
+    total_bytes += MeasureSnapshotFile(host_.file_system, id);
+  }
+  return total_bytes;
+}
+
 HostedReplica* ReplicaDirectory::FindReplica(GroupId id) {
   const auto replica = replicas_.find(id);
   return replica == replicas_.end() ? nullptr : &replica->second;

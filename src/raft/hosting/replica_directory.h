@@ -17,6 +17,9 @@ class ReplicaDirectory {
   Status Restore(std::map<GroupId, RecoveredGroup>&& groups);
   void StartRecoveredReplicas();
 
+  // See Host::MeasureStoredSnapshots.
+  uint64_t MeasureStoredSnapshots() const;
+
   std::map<GroupId, HostedReplica>& GetReplicas() { return replicas_; }
   const std::map<GroupId, HostedReplica>& GetReplicas() const { return replicas_; }
 

@@ -233,7 +233,7 @@ bool ReplicaSnapshots::CompactLog() {
 bool ReplicaSnapshots::HasMemoryToApply() const {
   const MemoryShortage shortage = state_machine_.GetMemoryShortage();
   return shortage == MemoryShortage::kNone ||
-         (shortage == MemoryShortage::kStateSize && !MustStopGrowing());
+         (shortage != MemoryShortage::kTransient && !MustStopGrowing());
 }
 
 bool ReplicaSnapshots::MustReplicateLog() const {
@@ -242,11 +242,28 @@ bool ReplicaSnapshots::MustReplicateLog() const {
 }
 
 // A leader logs only what its own memory permits. If no reachable replica has the memory for the
-// log, they apply it regardless, since only a leader with its state can free any.
+// log, they apply it up to the limit itself, since only a leader with its state can free any.
 bool ReplicaSnapshots::MustStopGrowing() const {
-  return state_machine_.GetMemoryShortage() == MemoryShortage::kStateSize &&
-         (state_.role != Role::kLeader || is_suspended_) && leaderless_time_ < kMaxLeaderlessTime &&
-         !(state_.IsVoter() && state_.GetVoters().size() == 1);
+  if (state_.role == Role::kLeader && !is_suspended_) return false;
+  const MemoryShortage shortage = state_machine_.GetMemoryShortage();
+  return shortage == MemoryShortage::kLimitReached ||
+         (shortage == MemoryShortage::kStateSize && !IsReplayRequired());
+}
+
+bool ReplicaSnapshots::IsReplayRequired() const {
+  return leaderless_time_ >= kMaxLeaderlessTime ||
+         (state_.IsVoter() && state_.GetVoters().size() == 1);
+}
+
+void ReplicaSnapshots::ReportBlockedReplay() {
+  const bool is_blocked = is_suspended_ && IsReplayRequired();
+  if (std::exchange(is_blocked_replay_reported_, is_blocked) || !is_blocked) return;
+  RIDGEWAY_COVER("raft.replay_exceeds_memory_limit");
+  spdlog::error(
+      "event=replay_exceeds_memory_limit group={} applied_index={} commit_index={} state_bytes={} "
+      "message=[no reachable replica has the memory to apply the log, so the shard has no leader; "
+      "its data is intact] action=[raise memory_limit_mib on one of its nodes]",
+      state_.group, state_.conditions.applied_index, state_.commit_index, GetStateBytes());
 }
 
 void ReplicaSnapshots::UpdateSuspension() {
@@ -271,6 +288,7 @@ void ReplicaSnapshots::UpdateSuspension() {
     if (state_.role != Role::kFollower) consensus_.StepDown();
     consensus_.GetConditions().needs_snapshot = is_suspended_ = false;
   }
+  ReportBlockedReplay();
   if (is_suspended_) consensus_.EvictCommittedEntries();
   if (HasSnapshotState() && HasEntriesToReplay()) replay_job_.Wake();
 }

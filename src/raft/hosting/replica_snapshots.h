@@ -122,6 +122,8 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   void OnEntriesRead(const Status& status, LogIndex first_index);
 
   bool MustStopGrowing() const;
+  bool IsReplayRequired() const;  // No other replica can lead with its state.
+  void ReportBlockedReplay();
   void UpdateSuspension();
   void LimitSuspendedLeadership();
 
@@ -174,6 +176,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   std::map<NodeId, PendingPin> pending_pins_;
 
   bool is_suspended_ = false;
+  bool is_blocked_replay_reported_ = false;
   // Sums of ticks, so that a pause of the process does not count.
   Duration shortage_time_{};
   Duration leaderless_time_{};

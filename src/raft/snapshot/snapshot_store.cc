@@ -37,12 +37,15 @@ Result<bool> CopyBlocks(SnapshotSource& source, SnapshotImage& image) {
 }  // namespace
 
 // The load reports any error.
+uint64_t MeasureSnapshotFile(FileSystem& file_system, GroupId group) {
+  const auto file = file_system.Open(GetSnapshotFileName(group), FileSystem::OpenMode::kExisting);
+  if (!file.ok()) return 0;
+  const Result<uint64_t> size_bytes = (*file)->GetSize();
+  return size_bytes.ok() ? *size_bytes : 0;
+}
+
 void SnapshotStore::MeasureFile() {
-  const auto file = file_system_.Open(GetSnapshotFileName(group_), FileSystem::OpenMode::kExisting);
-  if (!file.ok()) return;
-  if (const Result<uint64_t> size_bytes = (*file)->GetSize(); size_bytes.ok()) {
-    reception_.state_bytes = *size_bytes;
-  }
+  reception_.state_bytes = MeasureSnapshotFile(file_system_, group_);
 }
 
 void SnapshotStore::Load(std::unique_ptr<SnapshotLoader> loader, BackgroundExecutor executor) {

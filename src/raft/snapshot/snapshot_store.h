@@ -10,6 +10,9 @@
 
 namespace ridgeway::raft {
 
+// Blocks. Returns the size of the snapshot file of `group`, or 0 if it is missing or unreadable.
+uint64_t MeasureSnapshotFile(FileSystem& file_system, GroupId group);
+
 // The snapshot file of one replica. Runs at most one job at a time: the load at start-up, the write
 // of the local state, or the reception of the leader's state, which cancels a write.
 class SnapshotStore {

@@ -125,6 +125,9 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
     case pb::ShardCommand::kRaiseFeatureVersion:
       state.feature_version = std::max(state.feature_version, command.raise_feature_version());
       if (state.feature_version >= kFeedHistoryFeatureVersion) state.changes.StartHistory();
+      if (state.feature_version >= kRecordsByWidthFeatureVersion) {
+        state.name_space.store().EnableRecordsByWidth();
+      }
       break;
     case pb::ShardCommand::kRaiseChangeFeedEpoch:
       state.changes.RaiseEpoch(command.raise_change_feed_epoch(), command.change_feed_seed());

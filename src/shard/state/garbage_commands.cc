@@ -103,9 +103,7 @@ CommandResult ApplyQueueCandidates(EntryStore& store, const pb::QueueCandidates&
 // puts its delivery after the position of each earlier backup, which a restore then refuses.
 void RestartBacklogDelay(EntryStore& store) {
   if (store.garbage_queue().header().location_count() == 0) return;
-  pb::GarbageQueueState state = store.garbage_queue().SaveState();
-  state.mutable_header()->clear_timestamps();
-  store.garbage_queue() = GarbageQueue(state);
+  store.garbage_queue().ClearTimestamps();
   store.garbage_queue().ResetVerification();
   store.SkipGarbageSequences(1);
 }

@@ -205,6 +205,9 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     state_.feature_version = std::max<uint32_t>(metadata.feature_version(), kOldestFeatureVersion);
     // The metadata omits the initial state of the feed.
     if (state_.feature_version >= kFeedHistoryFeatureVersion) state_.changes.StartHistory();
+    if (state_.feature_version >= kRecordsByWidthFeatureVersion) {
+      state_.name_space.store().EnableRecordsByWidth();
+    }
     on_installed_();
   }
 

@@ -15,7 +15,7 @@ import time
 import ridgeway
 
 from local_cluster import wait_until
-from memory_workload import LONG_PATH, MemoryWorkload, is_no_space
+from memory_workload import FILES_PER_DIRECTORY, LONG_PATH, MemoryWorkload, is_no_space
 from release_fixture import has_snapshot
 from test_wide_directory_memory import read_memory_mib
 
@@ -179,3 +179,30 @@ def test_outgrown_follower_receives_a_snapshot_beside_logs(create_cluster):
     cluster = create_cluster(node_count=3)
     fill_shards_without_node_3(cluster, create_files)
     check_peak_size_of_outgrown_node(cluster, "the catch-up")
+
+
+def set_memory_limit(cluster, limit_mib):
+    config_path = cluster.get_node_directory(1) / "node.toml"
+    settings = re.sub(r"memory_limit_mib.*\n", "", config_path.read_text())
+    config_path.write_text(f"memory_limit_mib = {limit_mib}\n{settings}")
+
+
+def test_restart_with_a_limit_below_the_snapshots_is_refused(create_cluster):
+    cluster = create_cluster(node_count=1)
+    snapshot_path = cluster.get_node_directory(1) / "data" / "snapshot-1"
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        client.mkdir("/shard-1")
+        workload = MemoryWorkload(cluster, client, [], SEED)
+        while not snapshot_path.exists() or snapshot_path.stat().st_size < 100 << 20:
+            assert len(workload.directories) < 2000, "the node has written no large snapshot"
+            workload.create_files(FILES_PER_DIRECTORY, workload.generate_locations(48))
+    usage = cluster.run_json("du", "/")
+    cluster.stop_nodes(1)
+    set_memory_limit(cluster, MEMORY_LIMIT_MIB)
+    result = cluster.run("cluster", "start", "--directory", cluster.directory, expected_status=None)
+    assert result.returncode != 0
+    limit_mib = int(re.search(r"too low to load .* set it to at least (\d+)", result.stderr)[1])
+    assert limit_mib > MEMORY_LIMIT_MIB
+    set_memory_limit(cluster, 2 * limit_mib)  # The log has further entries.
+    cluster.start()
+    assert cluster.run_json("du", "/") == usage

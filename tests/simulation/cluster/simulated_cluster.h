@@ -77,6 +77,7 @@ class SimulatedCluster {
 
   // The errors with which nodes have exited.
   const std::vector<Status>& GetFatalErrors() const { return fatal_errors_; }
+  std::vector<Status> TakeFatalErrors() { return std::exchange(fatal_errors_, {}); }
   // The same after StopNode.
   const std::vector<Status>& GetStopErrors() const { return stop_errors_; }
 

@@ -1,7 +1,7 @@
 // Work other than a create on a running node must not exceed the memory limit either.
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "shard/load/fragment_planner.h"
 #include "simulation/scenarios/large_files.h"
@@ -61,8 +61,8 @@ TEST(MemoryLimitTest, HotSplitReservesTheMemoryOfItsRoutes) {
   EXPECT_EQ(split_directory("/short"), kMaxFragmentsPerSplit);
 }
 
-// A known issue: each location in a record of the garbage queue is as wide as the widest one.
-TEST(MemoryLimitTest, KnownIssueQueuedLocationsOutgrowTheirFiles) {
+// Each location in a record of the garbage queue is as wide as the widest one.
+TEST(MemoryLimitTest, QueuedLocationsOfMixedWidthsStayWithinTheLimit) {
   constexpr uint64_t kLimitBytes = 1 << 20;
   Scenario test(1, [](size_t, NodeOptions& options) { options.memory_limit_bytes = kLimitBytes; });
   pb::ControlRequest request;
@@ -87,8 +87,7 @@ TEST(MemoryLimitTest, KnownIssueQueuedLocationsOutgrowTheirFiles) {
   }
   ASSERT_EQ(test.Wait(test.StartRemoveTree("/tree")), kOk);
   test.simulator().RunFor(10s);
-  const uint64_t state_bytes = MeasureStates(test, leader_index);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(state_bytes, kLimitBytes), "state_bytes");
+  EXPECT_LE(MeasureStates(test, leader_index), kLimitBytes * 7 / 10);
 
   for (int count = 0; count < 50; ++count) {
     request.set_read_garbage(100'000);

@@ -1,6 +1,6 @@
 // The logs of several shards each hold a large tree and its removal, and are replayed together.
 
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "raft/snapshot/snapshot_header.h"
 #include "simulation/scenarios/trash_fixture.h"
@@ -193,33 +193,58 @@ TEST_F(FiveReplicaReplayTest, SmallRemovalsOnAllShardsLeaveLittleInTheSnapshots)
   }
 }
 
-// A known issue: a restart loads each stored snapshot, whatever the limit is.
-TEST_F(ReplayMemoryTest, KnownIssueRestartLoadsSnapshotsAboveALoweredLimit) {
+TEST_F(ReplayMemoryTest, RestartRefusesSnapshotsAboveALoweredLimit) {
   min_snapshot_log_bytes = 4 << 10;
   RestartNodes();
   ASSERT_EQ(CreateLargeFiles("/tree", 2400), 0);
   test_.simulator().RunFor(5s);
-  const size_t index = ListNodesOfFirstShard()[0];
+  const std::vector<size_t> indexes = ListNodesOfFirstShard();
   limit_bytes = kLimitBytes;
   max_state_bytes = kLimitBytes / 10 * 9;
-  RestartNodes({index});
-  test_.simulator().RunFor(500ms);
-  const uint64_t state_bytes =
-      test_.cluster().FindMember(index)->replicas().host().GetReservedStateBytes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(state_bytes, kLimitBytes), "state_bytes");
+  RestartNodes(indexes);
+  const std::vector<Status> errors = test_.cluster().TakeFatalErrors();
+  ASSERT_EQ(errors.size(), indexes.size());
+  EXPECT_EQ(errors[0].code(), kInvalidArgument);
+  EXPECT_THAT(errors[0].message(), testing::HasSubstr("memory_limit_mib"));
+
+  limit_bytes = 100 * kLimitBytes;
+  max_state_bytes = UINT64_MAX;
+  for (const size_t index : indexes) test_.cluster().StartNode(index);
+  EXPECT_EQ(test_.Lookup("/tree/2399"), kOk);
   EXPECT_EQ(test_.Wait(test_.StartRemoveTree("/tree")), kOk);
 }
 
-// A known issue: nothing reserved the memory for this replay, as with a log of an earlier release.
+// Nothing reserved the memory for this replay, as with a log of an earlier release.
 TEST_F(ReplayMemoryTest, ReplayThatFitsNoReplicaStaysWithinTheLimit) {
   test_.Create("/file");
   WriteAndRemoveTree("/tree");
+  const std::vector<size_t> indexes = ListNodesOfFirstShard();
   limit_bytes = kLimitBytes;
   RestartNodes();
-  const uint64_t peak_bytes = MeasurePeakBytes(15s);
-  EXPECT_NE(test_.FindLeaderState(kFirstShard), nullptr);
+  EXPECT_LE(MeasurePeakBytes(40s), kLimitBytes);
+  EXPECT_TRUE(test_.cluster().WaitForStatus(
+      [](const pb::StatusReply& status) {
+        return testing::Value(status.warnings(),
+                              testing::Contains(testing::HasSubstr("for lack of memory")));
+      },
+      5s));
+
+  // One replica with enough memory serves the shard, and sends its smaller state to the others.
+  limit_bytes = 100 * kLimitBytes;
+  RestartNodes({indexes[0]});
+  test_.simulator().RunFor(10s);
   EXPECT_EQ(test_.Lookup("/file"), kOk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(peak_bytes, kLimitBytes), "peak_bytes");
+  EXPECT_EQ(test_.Lookup("/tree"), kNotFound);
+}
+
+// Followers are suspended at 92% of the limit.
+TEST_F(ReplayMemoryTest, ReplayThatOnlyFitsTheLimitItselfEnds) {
+  test_.Create("/file");
+  WriteAndRemoveTree("/tree");
+  limit_bytes = removed_bytes_ * 100 / 96;
+  RestartNodes();
+  EXPECT_LE(MeasurePeakBytes(15s), limit_bytes);
+  EXPECT_EQ(test_.Lookup("/file"), kOk);
 }
 
 }  // namespace

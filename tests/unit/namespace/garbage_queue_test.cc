@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "namespace/location_runs.h"
 #include "namespace/timestamp_list.h"
 
 namespace ridgeway {
@@ -27,6 +28,33 @@ pb::GarbageSettings MakeSettings(uint64_t version, uint64_t delay_s) {
   settings.set_version(version);
   settings.set_delay_s(delay_s);
   return settings;
+}
+
+TEST(GarbageQueueTest, RecordsByWidthKeepTheOrderAndTakeLessSpace) {
+  std::vector<Location> locations;
+  Model model;
+  for (uint64_t index = 0; index < 50'000; ++index) {
+    const bool is_wide = index % 200 == 0;
+    locations.push_back({.server = is_wide ? 70'000U : 200U, .object = is_wide ? ~index : index});
+    model[index] = locations.back();
+  }
+  const auto measure_queue = [&](bool has_records_by_width) {
+    GarbageQueue queue;
+    EntryTree tree;
+    if (has_records_by_width) queue.EnableRecordsByWidth();
+    queue.Push(locations, tree);
+    EXPECT_EQ(ScanQueue(queue, tree, 0, UINT64_MAX), model);
+    EXPECT_EQ(queue.header().record_count(), tree.entry_count());
+    return tree.GetMemoryBytes();
+  };
+  EXPECT_LT(measure_queue(true), measure_queue(false) / 2);
+}
+
+TEST(GarbageQueueTest, RandomObjectIdsStayInOneRecord) {
+  std::mt19937_64 random(1);
+  std::vector<Location> locations(kMaxLocationCount);
+  for (Location& location : locations) location = {static_cast<uint32_t>(random() % 900), random()};
+  EXPECT_THAT(DivideLocationsByWidth(locations), testing::ElementsAre(locations.size()));
 }
 
 // The sequences cross 2^32, where the records change their directory key.
