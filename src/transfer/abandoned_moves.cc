@@ -85,7 +85,8 @@ Status ReleaseAbandonedLocations(Session& session, const ImportSource& source,
   // A running verification may still drop a queued entry.
   const auto ignore = [](uint64_t) {};
   const auto erase_digest = [&](uint64_t digest) { abandoned.erase(digest); };
-  RIDGEWAY_RETURN_IF_ERROR(VisitReleasedDigests(session, queues, {ignore, ignore, erase_digest}));
+  RIDGEWAY_RETURN_IF_ERROR(
+      VisitReleasedDigests(session, queues, {ignore, ignore, erase_digest}).status());
   std::vector<Location> locations;
   for (const Location& location : input_locations) {
     if (abandoned.erase(ComputeLocationDigest(location)) > 0) locations.push_back(location);

@@ -30,6 +30,29 @@ Status CheckNoLocationWasDelivered(Session& session, LocationStates& locations,
       delivered->server, delivered->object, outcome);
 }
 
+// `starts` are the statuses from before the last check. Replaces them with later ones.
+Status CheckDeliveriesOfLapse(Session& session, LocationStates& locations, GarbageReplies& starts) {
+  RIDGEWAY_ASSIGN_OR_RETURN(next_starts, DescribeGarbageQueues(session));
+  RIDGEWAY_RETURN_IF_ERROR(
+      CheckNoLocationWasDelivered(session, locations, "the import has stopped"));
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  for (const pb::GarbageReply& queue : queues) {
+    const auto found = std::ranges::find(starts, queue.shard(), &pb::GarbageReply::shard);
+    const pb::GarbageReply start = found == starts.end() ? pb::GarbageReply() : *found;
+    if (queue.header().deliverable_end() == start.header().deliverable_end() ||
+        !MayHaveForgottenDeliveriesSince(start, queue)) {
+      continue;
+    }
+    return MakeArgumentError(
+        "shard {} has forgotten which locations it has delivered meanwhile, so the input's data "
+        "may have been freed; the import has stopped; use a current input, or pass "
+        "--accept-freed-data",
+        queue.shard());
+  }
+  starts = std::move(next_starts);
+  return {};
+}
+
 }  // namespace
 
 Result<GuardKind> ChooseGarbageGuard(Session& session) {
@@ -78,11 +101,11 @@ Status RunUnderGarbageGuard(Session& session, const InputIndex& input,
                   : "the import needs every shard to suspend the garbage delivery",
       guard.ObserveQueues(/*restores_settings=*/false)));
   if (!mirror_path && !input.has_shared_files()) guard.AcceptUnmarkedCopies();
-  const auto check_deliveries = [&](std::string_view outcome) {
+  GarbageReplies checked_queues;
+  guard.SetLapseCheck([&] {
     if (guard_options.accepts_freed_data) return Status();
-    return CheckNoLocationWasDelivered(session, *options.locations, outcome);
-  };
-  guard.SetLapseCheck([&] { return check_deliveries("the import has stopped"); });
+    return CheckDeliveriesOfLapse(session, *options.locations, checked_queues);
+  });
   options.acquire_fence = std::bind_front(&RestoreGuard::AcquireFence, &guard);
   options.on_write_result = [&](const EntryRecord&, ErrorCode code) {
     if (code == ErrorCode::kOutcomeUnknown) guard.RecordUnknownOutcome();
@@ -91,8 +114,13 @@ Status RunUnderGarbageGuard(Session& session, const InputIndex& input,
   const auto is_written = [&](const Location& location) {
     return options.locations->IsWritten(location);
   };
-  const auto check_and_write = [&] {
-    RIDGEWAY_RETURN_IF_ERROR(check_deliveries("nothing was imported"));
+  const auto check_and_write = [&]() -> Status {
+    if (!guard_options.accepts_freed_data) {
+      RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+      checked_queues = std::move(queues);
+      RIDGEWAY_RETURN_IF_ERROR(
+          CheckNoLocationWasDelivered(session, *options.locations, "nothing was imported"));
+    }
     return write_entries(options);
   };
   // A repetition takes the suspension over, and a concurrent import of another input does not.

@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <atomic>
 
+#include "admin/environment.h"
 #include "admin/garbage/location_digests.h"
 #include "admin/output.h"
 #include "base/attribute_block.h"
@@ -67,7 +69,7 @@ Status CheckNoLocationWasReleased(Session& session, LocationStates& states,
   };
   const auto add_freed = [&](uint64_t digest) { freed.AddIfInInput(digest); };
   RIDGEWAY_RETURN_IF_ERROR(
-      VisitReleasedDigests(session, {}, {add_candidate, add_queued, add_freed}));
+      VisitReleasedDigests(session, {}, {add_candidate, add_queued, add_freed}).status());
   if (const auto location = queued.AddHazards(states, LocationHazard::kQueued)) {
     return MakeArgumentError(
         "the input has the location {}:{} of a deleted file, which the garbage queue will free; "
@@ -84,24 +86,70 @@ Status CheckNoLocationWasReleased(Session& session, LocationStates& states,
       location->server, location->object);
 }
 
-// A file that was deleted after its import has released its locations too, but no longer exists.
-Status CheckNoFileHasReleasedLocation(Session& session, const ImportSource& source,
-                                      const std::vector<uint64_t>& digests,
-                                      const GarbageReplies& starts, bool accepts_freed_data) {
-  LocationSubset released(digests);
-  const auto add_released = [&](uint64_t digest) { released.AddIfInInput(digest); };
-  const auto add_freed = [&](uint64_t digest) {
-    if (!accepts_freed_data) add_released(digest);
-  };
-  RIDGEWAY_RETURN_IF_ERROR(
-      VisitReleasedDigests(session, starts, {add_released, add_released, add_freed}));
-  if (released.empty()) return {};
-  return CheckNoImportedFileHasLocation(
-      session, source,
-      [&](std::span<const Location> locations) { return released.FindLocation(locations); },
-      "which another write has released during the import, so the garbage queue may free its data; "
-      "repeat the import with the admin role before the garbage delay ends");
-}
+// Collects the locations of an input that are released during its import. A shard forgets a
+// delivery soon, so this reads the queues while the import runs, once an entry can become due.
+class ReleaseMonitor {
+ public:
+  ReleaseMonitor(Session& session, const std::vector<uint64_t>& digests, GarbageReplies starts,
+                 bool accepts_freed_data)
+      : session_(session),
+        released_(digests),
+        starts_(std::move(starts)),
+        accepts_freed_data_(accepts_freed_data),
+        next_poll_time_(
+            GetEnvironment().Now() +
+            std::max<Duration>(GetNewestSettings(starts_).delay_s() * 500ms, kMinPollInterval)) {}
+
+  // Thread-safe. The next poll covers the time of one that fails.
+  void PollIfDue() {
+    TimePoint due_time = next_poll_time_;
+    const TimePoint start_time = GetEnvironment().Now();
+    if (start_time < due_time ||
+        !next_poll_time_.compare_exchange_strong(due_time, TimePoint::max()))
+      return;
+    (void)PollQueues();
+    const TimePoint now = GetEnvironment().Now();
+    next_poll_time_ = now + std::max(now - start_time, kMinPollInterval);
+  }
+
+  // A file that was deleted after its import has released its locations too, but no longer exists.
+  Status CheckNoFileHasReleasedLocation(const ImportSource& source) {
+    RIDGEWAY_RETURN_IF_ERROR(PollQueues());
+    if (!released_.empty()) {
+      RIDGEWAY_RETURN_IF_ERROR(CheckNoImportedFileHasLocation(
+          session_, source,
+          [&](std::span<const Location> locations) { return released_.FindLocation(locations); },
+          "which another write has released during the import, so the garbage queue may free its "
+          "data; repeat the import with the admin role before the garbage delay ends"));
+    }
+    if (!may_have_missed_delivery_ || accepts_freed_data_) return {};
+    return MakeArgumentError(
+        "a shard has delivered and forgotten locations that were released during the import; if "
+        "a file of the input was deleted meanwhile, its data may have been freed");
+  }
+
+ private:
+  static constexpr Duration kMinPollInterval = 200ms;
+
+  Status PollQueues() {
+    const auto add_released = [&](uint64_t digest) { released_.AddIfInInput(digest); };
+    const auto add_freed = [&](uint64_t digest) {
+      if (!accepts_freed_data_) add_released(digest);
+    };
+    RIDGEWAY_ASSIGN_OR_RETURN(
+        visited, VisitReleasedDigests(session_, starts_, {add_released, add_released, add_freed}));
+    starts_ = std::move(visited.ends);
+    may_have_missed_delivery_ |= visited.may_have_missed_delivery;
+    return {};
+  }
+
+  Session& session_;
+  LocationSubset released_;
+  GarbageReplies starts_;
+  const bool accepts_freed_data_;
+  std::atomic<TimePoint> next_poll_time_;  // The maximum during a poll.
+  bool may_have_missed_delivery_ = false;
+};
 
 }  // namespace
 
@@ -114,6 +162,7 @@ Status RunUnderReadOnlyGuard(Session& session, const InputIndex& input, const Im
   const Result<GarbageReplies> starts = DescribeRestrictedQueues(session);
   RIDGEWAY_RETURN_IF_ERROR(
       AddContext("the import needs every shard to read the garbage queue", starts.status()));
+  ReleaseMonitor monitor(session, digests, *starts, accepts_freed_data);
   LocationSubset shared(digests);
   if (std::ranges::any_of(*starts, &pb::GarbageReply::may_have_shared_files)) {
     const bool has_filter = digests.size() <= kMaxRestrictedFilterLocationCount;
@@ -129,9 +178,9 @@ Status RunUnderReadOnlyGuard(Session& session, const InputIndex& input, const Im
     fields.flags |= AttributeFields::kShared;
     record.attribute_block = fields.Encode();
   };
+  options.on_write_result = [&](const EntryRecord&, ErrorCode) { monitor.PollIfDue(); };
   Status status = write_entries(options);
-  Status ending =
-      CheckNoFileHasReleasedLocation(session, source, digests, *starts, accepts_freed_data);
+  Status ending = monitor.CheckNoFileHasReleasedLocation(source);
   if (const Status release =
           ReleaseAbandonedLocations(session, source, *options.locations, *starts);
       !release.ok()) {

@@ -275,6 +275,14 @@ Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
   return CancelLiveLocations(session, visit_and_keep, ends, std::move(starts)).status();
 }
 
+bool MayHaveForgottenDeliveriesSince(const pb::GarbageReply& start, const pb::GarbageReply& queue) {
+  const auto count_removed_entries = [](const pb::GarbageReply& status) {
+    return status.header().next_sequence() - status.header().location_count();
+  };
+  return queue.incarnation() != start.incarnation() ||
+         count_removed_entries(queue) > count_removed_entries(start) + kMaxFreedLocationCount;
+}
+
 // An acknowledgement moves a location from the first list to the second, so none is missed.
 Status VisitDeliveredLocations(Session& session, const GarbageReplies& queues,
                                absl::FunctionRef<void(const Location&)> visit) {

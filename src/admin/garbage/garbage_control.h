@@ -88,6 +88,10 @@ Result<uint64_t> CancelQueuedLocations(Session& session,
 Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
                             absl::FunctionRef<void(const Location&)> visit, QueueEnds starts = {});
 
+// Returns true if more entries have left a queue since its status `start` than the shard remembers
+// of its deliveries, or if it has been recovered since.
+bool MayHaveForgottenDeliveriesSince(const pb::GarbageReply& start, const pb::GarbageReply& queue);
+
 // Visits what a reader may have got from the shards of `queues`, as far as they remember it.
 Status VisitDeliveredLocations(Session& session, const GarbageReplies& queues,
                                absl::FunctionRef<void(const Location&)> visit);

@@ -16,6 +16,7 @@ namespace {
 // With 600M locations, the two bitmaps of a partition take 2 MiB.
 constexpr size_t kPartitionCount = 1024;
 constexpr size_t kMinBitsPerKey = 8;
+constexpr size_t kPrefetchBytes = 32;
 
 size_t HashLocation(uint32_t server, uint64_t object) { return absl::HashOf(object, server); }
 
@@ -33,6 +34,9 @@ Status LocationCounter::AddLocation(const Location& location, Holder holder) {
                                         WriteChunk(partition)));
   }
   partition.buffered_keys.push_back({location.object, location.server, holder});
+  // No hardware prefetcher follows this many streams.
+  __builtin_prefetch(
+      reinterpret_cast<const char*>(&partition.buffered_keys.back()) + kPrefetchBytes, /*rw=*/1);
   return {};
 }
 

@@ -32,9 +32,15 @@ struct ReleasedLocationVisitor {
   DigestVisitor visit_acknowledged;  // The last kMaxFreedLocationCount of each shard.
 };
 
+struct VisitedQueues {
+  GarbageReplies ends;  // The `starts` of a visit that continues this one.
+  // A location that was queued after `starts` may have been delivered, and was in no list.
+  bool may_have_missed_delivery = false;
+};
+
 // Visits the locations that files have released, with those of removed trees. It omits the
 // candidates and the queued locations that are older than the statuses `starts`.
-Status VisitReleasedDigests(Session& session, const GarbageReplies& starts,
-                            const ReleasedLocationVisitor& visitor);
+Result<VisitedQueues> VisitReleasedDigests(Session& session, const GarbageReplies& starts,
+                                           const ReleasedLocationVisitor& visitor);
 
 }  // namespace ridgeway

@@ -136,6 +136,32 @@ def test_wrong_client_clock_makes_no_export_current(create_cluster, tmp_path, ex
     assert "may have been freed" in result.stderr
 
 
+@pytest.mark.parametrize("is_administrator", [True, False])
+def test_import_fails_if_a_delivery_is_forgotten_while_it_runs(create_cluster, tmp_path,
+                                                               is_administrator):
+    cluster = create_cluster(node_count=1)
+    cluster.run("garbage", "enable", "--delay", 0)
+    config_path = (cluster.config_path if is_administrator
+                   else cluster.issue_config(tmp_path, "writer", "--write", "/"))
+    input_path = tmp_path / "input.csv"
+    # The import blocks when the errors of the bad lines have filled a pipe.
+    input_path.write_text("path,locations\n" + "relative,\n" * 20_000 + "/data/1,7:1\n")
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        create_files(client, "/data", [1])
+        with subprocess.Popen([get_program_path("ridgeway"), "--config", config_path, "import",
+                               input_path, "--keep-going"], stderr=subprocess.PIPE) as process:
+            assert os.read(process.stderr.fileno(), 1)
+            for reason in cluster.run_json("garbage", "status")["suspensions"]:
+                cluster.run("garbage", "resume", reason)
+            client.delete("/data/1")
+            create_files(client, "/later", range(100, 100 + REMEMBERED_DELIVERY_COUNT))
+            client.remove_tree("/later", permanent=True)
+            assert 1 in drain_garbage(cluster, client)
+            assert b"may have been freed" in process.communicate()[1]
+    if is_administrator:
+        assert "/data/1" not in cluster.export_entries()
+
+
 def test_import_refuses_an_export_line_with_a_future_mtime(cluster, tmp_path):
     export_path = tmp_path / "future.jsonl"
     for result in [cluster.run("import", export_path, expected_status=1),
