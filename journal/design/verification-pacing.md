@@ -68,3 +68,11 @@ sort all locations, and one duplicate of any team leaves the delivery of all sus
 ## Not measured
 
 200M entries, a cut of hundreds of shards, and a range above 6M locations.
+
+## The bound of the backlog
+
+With a scan of S seconds, a verification starts every 50 S and takes 33 S, so the due backlog peaks at the releases of 83 S. The full-size run had 25M entries on a shard, or S = 2.5 s, and 27,000 releases a second.
+That gives 5.6M locations, and 6.3M were measured. So that peak was the top of a cycle, as far as one cycle can show. Above about 380,000 releases a second, the passes over the entries lengthen each cycle until it is full, and the pauses then shrink.
+
+`DueBacklogOfABusyClusterStaysBelowTwoIntervalsOfReleases` runs about ten cycles in the simulator: the peak of each 20 s is between 5 and 13 s of releases, for a predicted 10. It passed without a change, so the pacing stays.
+Starting each verification at the end of the last would give 66 S, and cost half as much CPU time again. Whether the scan costs `peak` latency windows at full size is still not measured.
