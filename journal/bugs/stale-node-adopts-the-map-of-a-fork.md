@@ -11,10 +11,11 @@ Found by a model as tester. A model that reviewed the [adoption of another map](
 | Also found | Cause | Fix |
 | --- | --- | --- |
 | A stale node adopted the map of a recovered fork | The same | The same |
-| With five voters, the nodes outside the controller lost a credential's revocation while the witness still ran, after another voter's disk was replaced | [The earlier fix](witness-adopts-the-map-of-a-fork.md) protected only the witness | Without a recovery, the survey waits while a member may be a witness |
+| With five voters, the nodes outside the controller lost a credential's revocation while the witness still ran, after another voter's disk was replaced | [The earlier fix](witness-adopts-the-map-of-a-fork.md) protected only the witness | Without a recovery, the survey waits while a member may be a witness of the controller |
 | A member of the history that remained discarded its files | The abandoned history had revoked it. A node that adopted the other map kept that revocation in memory, and its notice then had an agreeing lineage | An adoption clears the revocations, and takes those of the new map |
 
-The first version of the second fix used the answer's `has_log_conflict`, and failed in 2 of 20 seeds: a restarted witness answers before it knows of its divergence. The answer now has the condition by which the witness itself waits.
+The first version of the second fix used the answer's `has_log_conflict`, and failed in 2 of 20 seeds: a restarted witness answers before it knows of its divergence. The answer now says whether its replica of the controller lacks a leader.
+The second version also waited for the witness of only a shard. That made [an older fault](second-witness-blocks-repairs.md) worse.
 
 **What remains.** If the controller has moved to nodes that the stale map lacks, and each member of that map is in the fork, no answer can show it.
 

@@ -530,7 +530,7 @@ void ClusterMember::CollectSnapshot(uint64_t after_sequence, SnapshotCallback do
         [this, events = std::move(events), done = std::move(done)](const auto& reports) mutable {
           ClusterSnapshot snapshot{.node = id(),
                                    .wall_time_us = runtime_.loop.GetWallTimeNs() / 1000,
-                                   .status = BuildClusterStatus(copy_, reports),
+                                   .status = BuildClusterStatus(copy_, reports, id()),
                                    .reports = reports,
                                    .events = {events.events().begin(), events.events().end()}};
           snapshot.status.set_cluster_id(identity_.cluster().id());

@@ -24,7 +24,8 @@ class AdoptionSurvey {
 
   bool IsRunning() const { return survey_ && survey_->map_version == map_.version(); }
 
-  // Requires IsRunning. `is_witness` is true for a possible witness of the local history.
+  // Requires IsRunning. `is_witness` is true if the node has the local history, and a replica of
+  // the controller without a leader.
   void RecordAnswer(const Address& address, bool is_witness);
 
   void Reset() { survey_.reset(); }

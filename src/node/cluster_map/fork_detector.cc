@@ -208,10 +208,10 @@ bool ForkDetector::MayAdoptMap(const ClusterMap& other_map) {
          (belongs_to_other_history || survey_.PollMembers(other_map));
 }
 
-// A witness detects its divergence only when it receives the other history's log.
-bool ForkDetector::MayBeWitness() const {
-  return has_diverged_replica_ || callbacks_.has_leaderless_controller_replica();
-}
+// A witness detects its divergence only when it receives the other history's log. The witness of
+// only a shard does not count: the controller cannot continue from it, and no shard is repaired
+// while it keeps the former map.
+bool ForkDetector::MayBeWitness() const { return callbacks_.has_leaderless_controller_replica(); }
 
 void ForkDetector::HandleAdoption() {
   ForgetCommittedMap();

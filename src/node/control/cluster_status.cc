@@ -56,8 +56,11 @@ bool HasReadingScan(const pb::NodeReport& report) {
 
 class StatusBuilder {
  public:
-  StatusBuilder(const MapCopy& copy, const std::vector<pb::NodeReport>& reports)
-      : copy_(copy), map_(copy.map()), has_reading_scan_(absl::c_any_of(reports, HasReadingScan)) {
+  StatusBuilder(const MapCopy& copy, const std::vector<pb::NodeReport>& reports, NodeId local_node)
+      : copy_(copy),
+        map_(copy.map()),
+        local_node_(local_node),
+        has_reading_scan_(absl::c_any_of(reports, HasReadingScan)) {
     for (const pb::NodeReport& report : reports) node_reports_[report.node()] = &report;
     for (const pb::NodeReport& report : reports) {
       if (IsFromOtherHistory(report)) continue;
@@ -399,6 +402,13 @@ class StatusBuilder {
                    repaired_nodes);
   }
 
+  bool ConflictsWithLocalNode(const pb::NodeReport& report) const {
+    const pb::NodeReport* local = FindReport(node_reports_, local_node_);
+    return local != nullptr && local != &report &&
+           (absl::c_linear_search(local->conflicting_map_addresses(), report.address()) ||
+            absl::c_linear_search(report.conflicting_map_addresses(), local->address()));
+  }
+
   void AddForkWarnings() {
     constexpr uint32_t kWithheldGarbageFeatureVersion = 7;
     std::set<std::string> addresses;
@@ -411,8 +421,12 @@ class StatusBuilder {
         withholding_nodes.push_back(id);
       }
       conflicting_nodes_.insert(peers.begin(), peers.end());
-      addresses.insert(report->conflicting_map_addresses().begin(),
-                       report->conflicting_map_addresses().end());
+      if (ConflictsWithLocalNode(*report)) {
+        addresses.insert(report->address());  // It lists the nodes of this side.
+      } else {
+        addresses.insert(report->conflicting_map_addresses().begin(),
+                         report->conflicting_map_addresses().end());
+      }
     }
     AddListWarning(
         "nodes whose logs conflict with those of serving replicas after a rollback; they may have "
@@ -509,6 +523,7 @@ class StatusBuilder {
 
   const MapCopy& copy_;
   const ClusterMap& map_;
+  const NodeId local_node_;
   const bool has_reading_scan_;
   std::map<NodeId, const pb::NodeReport*> node_reports_;
   std::map<GroupId, const pb::GroupReport*> group_reports_;  // Of the highest term.
@@ -540,9 +555,9 @@ class StatusBuilder {
 
 }  // namespace
 
-pb::StatusReply BuildClusterStatus(const MapCopy& copy,
-                                   const std::vector<pb::NodeReport>& reports) {
-  pb::StatusReply status = StatusBuilder(copy, reports).Build();
+pb::StatusReply BuildClusterStatus(const MapCopy& copy, const std::vector<pb::NodeReport>& reports,
+                                   NodeId local_node) {
+  pb::StatusReply status = StatusBuilder(copy, reports, local_node).Build();
   AddHealthStatus(copy.map(), status);
   AddVersionStatus(copy.map(), reports, status);
   return status;

@@ -8,7 +8,9 @@
 namespace ridgeway {
 
 // Combines a map with current reports. A node without a report is down, and a group that no report
-// claims has no leader. Leaves `cluster_id` unset.
-pb::StatusReply BuildClusterStatus(const MapCopy& copy, const std::vector<pb::NodeReport>& reports);
+// claims has no leader. Leaves `cluster_id` unset. The warning about a fork takes the side of
+// `local_node`; for kNoNode it lists both sides.
+pb::StatusReply BuildClusterStatus(const MapCopy& copy, const std::vector<pb::NodeReport>& reports,
+                                   NodeId local_node);
 
 }  // namespace ridgeway

@@ -309,7 +309,8 @@ void ControlService::GetStatus(Duration timeout, DoneCallback done) {
   auto on_reports = [this,
                      done = std::move(done)](const std::vector<pb::NodeReport>& reports) mutable {
     pb::ControlReply reply;
-    *reply.mutable_status() = BuildClusterStatus(dependencies_.copy, reports);
+    *reply.mutable_status() =
+        BuildClusterStatus(dependencies_.copy, reports, dependencies_.local_node);
     reply.mutable_status()->set_cluster_id(dependencies_.cluster_id);
     done(std::move(reply));
   };

@@ -103,7 +103,7 @@ void BuildTopReplyInBackground(EventLoop& loop, const MapCopy& copy,
                                std::vector<pb::NodeReport> reports,
                                absl::AnyInvocable<void(pb::ControlReply)> done) {
   const auto reply = std::make_shared<pb::ControlReply>();
-  pb::StatusReply status = BuildClusterStatus(copy, reports);
+  pb::StatusReply status = BuildClusterStatus(copy, reports, kNoNode);
   loop.RunInBackground(
       BackgroundExecutor::kPlan,
       [map = copy.map(), status = std::move(status), reports = std::move(reports),

@@ -186,6 +186,55 @@ TEST_P(WitnessProcedureTest, EmptiedWitnessDoesNotGetTheIdOfANodeThatJoinedTheLo
   ExpectFilledDirectory("/data");
 }
 
+// An intact shard can have its majority on both witnesses, and needs its repair between the two.
+TEST_P(WitnessProcedureTest, ShardsAreRepairedBeforeTheWitnessOfOnlyAShardIsEmptied) {
+  LoseMapChanges(2, /*are_others_running=*/true, [this] {
+    for (int index = 0; index < kFileCount; ++index)
+      ASSERT_EQ(Create("/data/lost-" + std::to_string(index)), ErrorCode::kOk);
+  });
+  StartNodes(fork_indexes_);
+  StartNodes(other_indexes_);
+  StartWitness();
+  std::vector<size_t> shard_witness_indexes = other_indexes_;
+  std::erase_if(shard_witness_indexes, [this](size_t index) {
+    return std::ranges::none_of(cluster_->FindMember(index)->replicas().host().GetGroupStatuses(),
+                                &raft::GroupStatus::has_diverged);
+  });
+  ASSERT_THAT(shard_witness_indexes, testing::Not(testing::IsEmpty()));
+  ReplaceWithEmptyNodes({witness_index_});
+  simulator_.RunFor(60s);
+  for (const size_t index : other_indexes_)
+    EXPECT_EQ(GetMapTermAt(index), GetMapTermAt(fork_indexes_[0])) << index;
+  for (const size_t index : shard_witness_indexes) {
+    ReplaceWithEmptyNodes({index});
+    simulator_.RunFor(60s);
+  }
+  ASSERT_TRUE(cluster_->WaitUntilSettled()) << GetStatus().DebugString();
+  ReplaceClient();
+  ExpectFilledDirectory("/data");
+}
+
+TEST_P(WitnessProcedureTest, StatusListsOnlyTheNodesOfTheOtherSide) {
+  LoseMapChanges(2, /*are_others_running=*/true);
+  StartNodes(fork_indexes_);
+  StartNodes(other_indexes_);
+  StartWitness();
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    const Result<pb::StatusReply> status = GetStatusAt(index);
+    ASSERT_TRUE(status.ok());
+    const auto warning = std::ranges::find_if(status->warnings(), [](const std::string& text) {
+      return text.find("cluster maps conflict") != std::string::npos;
+    });
+    ASSERT_NE(warning, status->warnings().end());
+    for (size_t peer_index = 0; peer_index < kNodeCount; ++peer_index) {
+      const std::string address = cluster_->GetMachine(peer_index).GetAddress().ToString();
+      EXPECT_EQ(warning->find(address) != std::string::npos,
+                GetMapTermAt(peer_index) != GetMapTermAt(index))
+          << address << " through node " << ids_[index];
+    }
+  }
+}
+
 TEST_P(WitnessProcedureTest, RevocationOfTheLostHistoryEndsWithItsMap) {
   const size_t revoked_index = other_indexes_.back();
   other_indexes_.pop_back();
