@@ -9,7 +9,7 @@ A recovery avoids that, since `ChangeBuffer::ExpireCursors` moves the sequence. 
 A possible rule: a position also names the term of its last record, and a replica expires a cursor whose term differs. `test_accepted_older_copy_expires_a_later_cursor` is an expected failure.
 
 **A running client needs a seed to leave the lost history.** With its only seed down, the two other nodes refused it for both lookups of 10 s, and its error named all three as "not answering". Clients with a running seed
-took at most 0.21 s. The refusal is the [intended rule](client-reaches-a-fork.md), since those nodes look like a fork; the message is misleading. It has no test, because it depends on the terms of both histories.
+took at most 0.21 s. The refusal is the [intended rule](client-reaches-a-fork.md), since those nodes look like a fork; the message was misleading, and now names the refusal (`ErrorOfAClientWithoutARunningSeedNamesTheRefusal`).
 
 ## What held
 

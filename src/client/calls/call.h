@@ -65,6 +65,7 @@ struct Call {
     bool checks_space = false;           // The attempts are kCheckSpace, and not the create itself.
     bool waits_for_space = false;        // The last reply was kOverloaded with no_space.
     bool is_dependent = false;           // A reply has shown that it waits for another shard.
+    bool has_history_refusal = false;    // A replica has lacked the entry that the frame requires.
     bool uses_stream = false;            // The last attempt has Delivery::kStream.
     Address node;                        // Of the last attempt.
     TimePoint first_sent_at;

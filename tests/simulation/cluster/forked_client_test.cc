@@ -101,6 +101,21 @@ TEST_P(ForkedClientTest, ClientFollowsItsSeedIntoARestoredHistory) {
   EXPECT_EQ(Create("/after"), ErrorCode::kOk);
 }
 
+TEST_P(ForkedClientTest, ErrorOfAClientWithoutARunningSeedNamesTheRefusal) {
+  const Client client = AddClient(intact_addresses_);
+  ASSERT_EQ(Lookup("/current"), ErrorCode::kOk);
+  for (const size_t index : {1, 2}) cluster_->GetMachine(index).Kill();
+  StartFork();
+  std::string message;
+  Await([&](auto done) {
+    client.client->Lookup("/current", {}, [&message, done](const auto& result) {
+      message = result.status().message();
+      done(result);
+    });
+  });
+  EXPECT_THAT(message, testing::HasSubstr("restored from an older disk"));
+}
+
 TEST_P(ForkedClientTest, ClientOfAStoppedForkMovesToItsOtherSeeds) {
   StartFork();
   const Client client = AddClient(cluster_->GetAddresses());
