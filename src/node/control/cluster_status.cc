@@ -82,6 +82,7 @@ class StatusBuilder {
         }
       }
     }
+    AddIntactLeadersWithOtherMap(reports);
   }
 
   pb::StatusReply Build() && {
@@ -119,6 +120,20 @@ class StatusBuilder {
     return leader != nullptr &&
            std::ranges::count(leader->conflicting_map_addresses(), report.address()) > 0 &&
            std::ranges::count(leader->conflicting_map_addresses(), leader->address()) == 0;
+  }
+
+  // A node's map is only a copy. Its shard serves this node's clients if it has the recorded entry.
+  void AddIntactLeadersWithOtherMap(const std::vector<pb::NodeReport>& reports) {
+    for (const pb::NodeReport& report : reports) {
+      if (!IsFromOtherHistory(report)) continue;
+      for (const pb::GroupReport& group : report.groups()) {
+        const RequiredEntry entry = copy_.GetRequiredEntry(group.group());
+        if (group.group() != kControllerGroup && entry.term != 0 &&
+            !raft::LacksEntry(raft::DecodeHistory(group.history()), {entry.term, entry.index})) {
+          group_reports_.try_emplace(group.group(), &group);
+        }
+      }
+    }
   }
 
   // True if the leader lacks the entry that this node makes its clients require. With an earlier

@@ -235,6 +235,24 @@ TEST_P(WitnessProcedureTest, StatusListsOnlyTheNodesOfTheOtherSide) {
   }
 }
 
+TEST_P(WitnessProcedureTest, StatusCountsTheLeaderOfAnIntactShardOnANodeWithTheOtherMap) {
+  LoseMapChanges(2, /*are_others_running=*/true);
+  StartNodes(fork_indexes_);
+  StartNodes(other_indexes_);
+  StartWitness();
+  simulator_.RunFor(10s);
+  const Result<pb::StatusReply> status = GetStatusAt(fork_indexes_[0]);
+  ASSERT_TRUE(status.ok());
+  int shard_count = 0;
+  for (const pb::GroupStatus& shard : status->shards()) {
+    const size_t leader_index = GetLeaderIndex(shard.id());
+    if (std::ranges::count(fork_indexes_, leader_index) > 0) continue;
+    ++shard_count;
+    EXPECT_EQ(shard.leader(), ids_.at(leader_index)) << "shard " << shard.id();
+  }
+  EXPECT_GT(shard_count, 0);
+}
+
 TEST_P(WitnessProcedureTest, RevocationOfTheLostHistoryEndsWithItsMap) {
   const size_t revoked_index = other_indexes_.back();
   other_indexes_.pop_back();
