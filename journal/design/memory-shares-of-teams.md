@@ -15,8 +15,8 @@ when memory is short, purge or refuse first the team that holds most of it. A re
 | A field in each trashed partition and chain | Two stored formats, and nothing for locations whose partition is gone. Not built |
 | **Each replica keeps the paths of the quotas below which it has removed something** | Chosen. A former path resolves to its quota by the longest prefix. It is in snapshots but not in the digest, and decides no log entry |
 
-Wrong guess: that a partition's own restrictions name its quota. A partition that was split off, migrated and removed within one poll interval has none, so
-`QuotaLimitsTheLocationsOfRemovedPartitions` still failed. The coordinator of the removal now names the quota in the intent.
+A partition's own restrictions usually name its quota, but not before the first poll after a split. So the coordinator of a removal names the quota in the intent.
+Wrong guess: that this was why `QuotaLimitsTheLocationsOfRemovedPartitions` still failed. Its short-lived partitions got no poll with the refusal; see below.
 
 ## Which tree goes
 

@@ -52,11 +52,13 @@ class QuotaReadChecker final : public Feature {
 
   static bool HasUsage(const Quota& quota, const QuotaSample& sample) {
     const bool has_limits = quota.limits.entry_count || quota.limits.size_bytes;
+    const auto [min_usage, max_usage] =
+        sample.step_bounds.value_or(std::pair(sample.min_usage, sample.max_usage));
     return !quota.is_exact || !has_limits || sample.is_moving ||
-           (quota.entry_count >= sample.min_usage.entry_count &&
-            quota.entry_count <= sample.max_usage.entry_count &&
-            quota.size_bytes >= sample.min_usage.size_bytes &&
-            quota.size_bytes <= sample.max_usage.size_bytes);
+           (quota.entry_count >= min_usage.entry_count &&
+            quota.entry_count <= max_usage.entry_count &&
+            quota.size_bytes >= min_usage.size_bytes &&
+            quota.size_bytes <= max_usage.size_bytes);
   }
 
   void CheckQuota(std::string_view operation, const std::string& path, TimePoint start,

@@ -10,7 +10,7 @@ namespace {
 constexpr double kShortageFraction = 0.80;
 constexpr Duration kShortageDuration = 2500ms;
 
-// A node's resident size follows the size of its states, and large files fill the nodes and their
+// A node's resident size follows the size of its states and their copies, and large files fill the nodes and their
 // trash. Brief peaks, as of buffers, must purge nothing.
 class MemoryLimits final : public Feature {
  public:
@@ -25,6 +25,7 @@ class MemoryLimits final : public Feature {
   void StartObserving() override {
     model_ = &world_.GetModel<MemoryLimitModel>();
     model_->limit_bytes = limit_bytes_;
+    model_->base_bytes = limit_bytes_ * other_percent_ / 100;
   }
 
   void RunActivePhase(Actor& actor) override {
@@ -63,11 +64,11 @@ class MemoryLimits final : public Feature {
       return 0;
     }
     last_snapshot_spare_times_[index] = Now();
-    uint64_t other_bytes = limit_bytes_ * other_percent_ / 100;
+    uint64_t other_bytes = model_->base_bytes;
     if (Now() < peak_end_)
       other_bytes = std::max(other_bytes + state_bytes, limit_bytes_ * 88 / 100) - state_bytes;
     RecordRequiredBytes(other_bytes + current_state_bytes, last_spare_times_[index]);
-    return other_bytes + state_bytes;
+    return other_bytes + state_bytes + model_->MeasureReplicas(index).copy_bytes;
   }
 
   void RecordRequiredBytes(uint64_t required_bytes, TimePoint& last_spare_time) {

@@ -119,11 +119,16 @@ void QuotaUsageModel::AddSample(History& history, const QuotaSample& sample) {
   if (const UsageCount arrivals = std::exchange(history.arrivals, {});
       arrivals.entry_count > 0 && sample.directory == previous.directory) {
     QuotaSample transient = sample;
+    UsageCount lower_bound;
+    UsageCount upper_bound;
     for (const auto field : {&UsageCount::entry_count, &UsageCount::size_bytes}) {
       transient.min_known_usage.*field -=
           std::min(transient.min_known_usage.*field, arrivals.*field);
       transient.max_known_usage.*field = previous.max_known_usage.*field + arrivals.*field;
+      lower_bound.*field = sample.min_usage.*field - std::min(sample.min_usage.*field, arrivals.*field);
+      upper_bound.*field = previous.max_usage.*field + arrivals.*field;
     }
+    if (upper_bound != sample.max_usage) transient.step_bounds.emplace(lower_bound, upper_bound);
     history.samples.emplace_back(world_.Now(), transient);
   }
   if (sample != history.samples.back().second) history.samples.emplace_back(world_.Now(), sample);

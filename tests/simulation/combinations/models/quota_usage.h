@@ -35,6 +35,8 @@ struct QuotaSample {
   // The same for what the quota's shard can know, if it counts the last report of a silent shard.
   UsageCount min_known_usage;
   UsageCount max_known_usage;
+  // The bounds of the usage between the writes of one step that both added and removed some.
+  std::optional<std::pair<UsageCount, UsageCount>> step_bounds;
   bool is_moving = false;  // A transaction may be renaming or removing the directory.
   bool is_owner_serving = false;
   bool is_one_exact_partition = false;
