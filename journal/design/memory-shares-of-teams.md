@@ -45,4 +45,4 @@ A nested quota cannot refuse the creates of its parent, but it can refuse the re
 
 - The index of the trash takes about 32 bytes more for each tree.
 - With a backlog below a quota, each rename on that shard resolves its destination once more.
-- The counts of queued locations are still not in snapshots, so a restarted replica lets a team take two thirds of the remaining memory again.
+- A snapshot has the counts of queued locations in about 32 blocks. So after a restart a team can stay refused until a further 3% of the queue is collected.

@@ -1,5 +1,8 @@
 #include "namespace/quota_directories.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "base/path.h"
@@ -55,7 +58,7 @@ std::vector<std::string> QuotaDirectories::ListPaths() const {
 }
 
 QuotaKey QuotaDirectories::ComputeKey(std::string_view quota_path) {
-  return std::hash<std::string_view>()(quota_path) | 1;
+  return XXH3_64bits(quota_path.data(), quota_path.size()) | 1;
 }
 
 void QuotaDirectories::RemovePath(std::string_view quota_path) {

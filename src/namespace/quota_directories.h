@@ -11,7 +11,8 @@ namespace ridgeway {
 // Of ShardMetadata.quota_directories and SubtreeIntent.quota_path_bytes.
 inline constexpr uint32_t kQuotaDirectoryFeatureVersion = 7;
 
-// Identifies the directory of a quota by a hash of its path. 0 means no quota.
+// Identifies the directory of a quota by a hash of its path, which snapshots store. 0 means no
+// quota.
 using QuotaKey = uint64_t;
 
 // The directories with a quota below which a shard has removed trees or released locations. It

@@ -457,7 +457,6 @@ std::unique_ptr<raft::SnapshotLoader> Replica::CreateLoader() {
   return CreateShardLoader(components_->state, [&components = *components_] {
     components.OnIntentsResolved();
     components.trash_index.Invalidate();
-    components.state.garbage_attribution = {};
     components.cuts.DropAllCuts();
     int64_t& allowance_bytes = components.context.node.state_allowance_bytes;
     // The node's last measurement may lack the new state.

@@ -10,6 +10,7 @@ namespace {
 
 // A block counts until all of it has been collected.
 constexpr uint64_t kBlockLocationCount = 4096;
+constexpr uint64_t kSavedBlockCount = 32;  // Of each queue, approximately.
 
 using LocationCounts = absl::flat_hash_map<uint64_t, uint64_t>;
 
@@ -47,6 +48,52 @@ void GarbageAttribution::QueueShares::RemoveBlocksBefore(uint64_t sequence) {
       AddCount(quota_counts, owner.quota, -static_cast<int64_t>(count));
     }
   }
+}
+
+GarbageAttribution::BlockList GarbageAttribution::QueueShares::SaveBlocks() const {
+  BlockList saved_blocks;
+  for (auto block = blocks.begin(); block != blocks.end();) {
+    const uint64_t max_end_sequence =
+        block->first_sequence +
+        (blocks.back().end_sequence - blocks.front().first_sequence) / kSavedBlockCount;
+    pb::AttributedBlock& saved = *saved_blocks.Add();
+    saved.set_first_sequence(block->first_sequence);
+    absl::btree_map<ReleaseOwner, uint64_t> counts;
+    for (; block != blocks.end() && block->first_sequence <= max_end_sequence; ++block) {
+      saved.set_end_sequence(block->end_sequence);
+      for (const auto& [owner, count] : block->counts) counts[owner] += count;
+    }
+    for (const auto& [owner, count] : counts) {
+      pb::AttributedBlock::Share& share = *saved.add_shares();
+      share.set_directory_id(owner.directory);
+      share.set_quota_key(owner.quota);
+      share.set_location_count(count);
+    }
+  }
+  return saved_blocks;
+}
+
+void GarbageAttribution::QueueShares::RestoreBlocks(const BlockList& saved_blocks) {
+  *this = {};
+  for (const pb::AttributedBlock& saved : saved_blocks) {
+    Block& block = blocks.emplace_back(Block{saved.first_sequence(), saved.end_sequence()});
+    for (const pb::AttributedBlock::Share& share : saved.shares()) {
+      const auto count = static_cast<int64_t>(share.location_count());
+      block.counts[{share.directory_id(), share.quota_key()}] += count;
+      AddCount(directory_counts, share.directory_id(), count);
+      AddCount(quota_counts, share.quota_key(), count);
+    }
+  }
+}
+
+void GarbageAttribution::SaveBlocks(pb::ShardMetadata& metadata) const {
+  *metadata.mutable_garbage_blocks() = garbage_.SaveBlocks();
+  *metadata.mutable_candidate_blocks() = candidates_.SaveBlocks();
+}
+
+void GarbageAttribution::RestoreBlocks(const pb::ShardMetadata& metadata) {
+  garbage_.RestoreBlocks(metadata.garbage_blocks());
+  candidates_.RestoreBlocks(metadata.candidate_blocks());
 }
 
 void GarbageAttribution::AddRelease(ReleaseOwner owner, uint64_t first,

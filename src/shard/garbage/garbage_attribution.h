@@ -8,13 +8,12 @@
 
 #include "base/ids.h"
 #include "namespace/entry_store.h"
-#include "protocol/garbage.pb.h"
+#include "protocol/shard.pb.h"
 
 namespace ridgeway {
 
 // Estimates how much of a shard's garbage queue and candidate queue each partition's directory and
-// each quota has released. It is not replicated, and covers only the writes that this replica has
-// applied.
+// each quota has released. Replicas may differ in it.
 class GarbageAttribution {
  public:
   // A write of `owner` has queued the sequences from `first` to the end of `queue`.
@@ -34,6 +33,10 @@ class GarbageAttribution {
   uint64_t GetQueuedBytes(EntryId directory) const;
   std::map<QuotaKey, uint64_t> ListQuotaBytes() const;
 
+  // For a snapshot, which has fewer and larger blocks.
+  void SaveBlocks(pb::ShardMetadata& metadata) const;
+  void RestoreBlocks(const pb::ShardMetadata& metadata);
+
   bool empty() const { return garbage_.blocks.empty() && candidates_.blocks.empty(); }
 
  private:
@@ -45,7 +48,11 @@ class GarbageAttribution {
     absl::btree_map<ReleaseOwner, uint64_t> counts;
   };
 
+  using BlockList = google::protobuf::RepeatedPtrField<pb::AttributedBlock>;
+
   struct QueueShares {
+    BlockList SaveBlocks() const;
+    void RestoreBlocks(const BlockList& saved_blocks);
     void AddRange(ReleaseOwner owner, uint64_t first, uint64_t end);
     void RemoveBlocksBefore(uint64_t sequence);
 

@@ -33,6 +33,7 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
         tree_writer_(image_.tree) {
     *handover_metadata_.mutable_handovers() = state.handovers.SaveRecords();
     if (state.feature_version < kQuotaDirectoryFeatureVersion) return;
+    state.garbage_attribution.SaveBlocks(handover_metadata_);
     for (std::string& path : state.name_space.quota_directories().ListPaths()) {
       handover_metadata_.add_quota_directories(std::move(path));
     }
@@ -184,6 +185,7 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     state_.intents = IntentTable();
     for (const pb::Intent& intent : metadata.intents()) state_.intents.Add(intent);
     state_.handovers.RestoreRecords(metadata.handovers());
+    state_.garbage_attribution.RestoreBlocks(metadata);
     for (const std::string& path : metadata.quota_directories()) {
       state_.name_space.quota_directories().RecordQuota(path, path);
     }

@@ -364,6 +364,23 @@ TEST_F(QuotaGarbageTest, QuotaLimitsTheQueuedLocations) {
   EXPECT_EQ(test_.Wait(test_.StartDelete("/team/file")), kOk);
 }
 
+TEST_F(QuotaGarbageTest, RestartsGiveNoNewShareOfQueuedLocations) {
+  EnableQueue(24h);
+  for (int count = 0; count < 6; ++count) {
+    ASSERT_EQ(ReplaceLocations(500), kNoSpace);
+    for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+      cluster->GetMachine(index).Kill();
+      cluster->StartNode(index);
+    }
+    ASSERT_TRUE(cluster->WaitUntilSettled());
+    test_.simulator().RunFor(5s);
+  }
+  EXPECT_EQ(CreateLargeFiles("/live", 100), 0);
+  EnableQueue(0s, /*version=*/2);
+  RunCollector(10s);
+  EXPECT_EQ(ReplaceLocations(20), kOk);
+}
+
 TEST_F(QuotaGarbageTest, WritesResumeAfterTheCollection) {
   EnableQueue(20s);
   ASSERT_EQ(ReplaceLocations(500), kNoSpace);

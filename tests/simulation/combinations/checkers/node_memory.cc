@@ -20,8 +20,10 @@ class NodeMemoryChecker final : public Feature {
         const NodeMemory used = memory.MeasureReplicas(index);
         const uint64_t copy_bytes = used.copy_bytes - used.exempt_bytes;
         if (memory.base_bytes + used.state_bytes + copy_bytes <= memory.limit_bytes) continue;
-        return world_.Fail("node index {} has {} bytes of states, {} of copies and {} others, above its limit of {}",
-                           index, used.state_bytes, copy_bytes, memory.base_bytes, memory.limit_bytes);
+        return world_.Fail(
+            "node index {} has {} bytes of states, {} of copies and {} others, above its limit of "
+            "{}",
+            index, used.state_bytes, copy_bytes, memory.base_bytes, memory.limit_bytes);
       }
     }
   }

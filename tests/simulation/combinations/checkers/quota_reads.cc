@@ -57,8 +57,7 @@ class QuotaReadChecker final : public Feature {
     return !quota.is_exact || !has_limits || sample.is_moving ||
            (quota.entry_count >= min_usage.entry_count &&
             quota.entry_count <= max_usage.entry_count &&
-            quota.size_bytes >= min_usage.size_bytes &&
-            quota.size_bytes <= max_usage.size_bytes);
+            quota.size_bytes >= min_usage.size_bytes && quota.size_bytes <= max_usage.size_bytes);
   }
 
   void CheckQuota(std::string_view operation, const std::string& path, TimePoint start,

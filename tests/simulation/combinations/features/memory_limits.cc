@@ -10,8 +10,8 @@ namespace {
 constexpr double kShortageFraction = 0.80;
 constexpr Duration kShortageDuration = 2500ms;
 
-// A node's resident size follows the size of its states and their copies, and large files fill the nodes and their
-// trash. Brief peaks, as of buffers, must purge nothing.
+// A node's resident size follows the size of its states and their copies, and large files fill the
+// nodes and their trash. Brief peaks, as of buffers, must purge nothing.
 class MemoryLimits final : public Feature {
  public:
   using Feature::Feature;

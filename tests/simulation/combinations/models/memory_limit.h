@@ -8,7 +8,7 @@ namespace ridgeway::simulation {
 struct NodeMemory {
   uint64_t state_bytes = 0;
   uint64_t copy_bytes = 0;  // Pinned pages, the images of cuts, and the filters of verifications.
-  // A part of that: the image of a replica's only backup, check or recovery, which always fits.
+  // A part of that: the mean image of a replica with a backup, check or recovery. One always fits.
   uint64_t exempt_bytes = 0;
 };
 
@@ -28,10 +28,11 @@ class MemoryLimitModel {
       if (member->replica == nullptr) continue;
       const ShardState& state = member->replica->state();
       const pb::OpenCuts cuts = member->replica->DescribeCuts();
-      if (cuts.cut_count() == 1 && cuts.scan_count() == 0) memory.exempt_bytes += cuts.image_bytes();
+      if (cuts.cut_count() > cuts.scan_count()) {
+        memory.exempt_bytes += cuts.image_bytes() / cuts.cut_count();
+      }
       memory.state_bytes += state.GetBytes();
-      memory.copy_bytes += state.name_space.tree().GetPinnedBytes() +
-                           cuts.image_bytes() +
+      memory.copy_bytes += state.name_space.tree().GetPinnedBytes() + cuts.image_bytes() +
                            member->context->verification_bytes;
     }
     return memory;

@@ -125,7 +125,8 @@ void QuotaUsageModel::AddSample(History& history, const QuotaSample& sample) {
       transient.min_known_usage.*field -=
           std::min(transient.min_known_usage.*field, arrivals.*field);
       transient.max_known_usage.*field = previous.max_known_usage.*field + arrivals.*field;
-      lower_bound.*field = sample.min_usage.*field - std::min(sample.min_usage.*field, arrivals.*field);
+      lower_bound.*field =
+          sample.min_usage.*field - std::min(sample.min_usage.*field, arrivals.*field);
       upper_bound.*field = previous.max_usage.*field + arrivals.*field;
     }
     if (upper_bound != sample.max_usage) transient.step_bounds.emplace(lower_bound, upper_bound);
