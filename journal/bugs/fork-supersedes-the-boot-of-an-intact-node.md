@@ -17,6 +17,6 @@ An emptied witness likewise got the id of a node that had joined the abandoned h
 | Drop the Raft packets of nodes that the map lacks | Two voters whose stored maps are stale could not elect a controller |
 | Random ids | Operators type them |
 
-**What remains.** A history can issue an id before any contact, or before the report of the node that has seen it arrives. The join token then keeps the two nodes apart, and after an adoption the supersession does.
+**What remains.** A history can issue an id before any contact, or before the report of the node that has seen it arrives. The join token then keeps the two nodes apart, and after an adoption the supersession should; only the equal ids are tested (`KnownIssueHistoriesWithoutContactIssueDifferentIds`).
 
 **Tests.** `ForkDoesNotReissueTheIdOfAnIntactNodeThatHasReachedIt` and `EmptiedWitnessDoesNotGetTheIdOfANodeThatJoinedTheLostHistory`.

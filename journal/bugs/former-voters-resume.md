@@ -14,7 +14,7 @@ which was shorter than the controller's interval.
 **Still open.** The old disks name no newer node. So without contact, the copies get the messages of a whole cluster that has moved to new disks, which must resume. After a block-level
 rollback, they get those of an ordinary restart, and resume at once. The same wait would narrow that case, but delay every restart of a whole group by 3 s. It was not tried.
 Two controllers then publish different maps under one version. Nodes match deltas by version alone, so intact nodes adopt the old controller's map if its version is higher.
-In 1 of 3 runs of such a case, the restored node aborted in `map::at`, also after a restart. That was not traced. A hash chain over the deltas would detect the mix, but was not built.
+In 1 of 3 runs of such a case, the restored node aborted in `map::at`, also after a restart. That was not traced. A later reading found a likely cause: placement looked up each reported voter with `at`, and the controller then recorded voters that its map lacked. It now ignores such reports. A hash chain over the deltas would detect the mix, but was not built.
 
 **Tests.** `FormerVotersTest`, with an expected failure for each open case.
 

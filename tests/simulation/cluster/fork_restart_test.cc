@@ -483,13 +483,16 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ForkRestartTest, GetTestSeeds());
 // The first voters of one group of nine nodes are replaced, and return with their earlier disks.
 class ReplacedVotersForkTest : public ClusterFixture {
  protected:
-  void SetUp() override {
-    StartCluster({.node_count = 9, .configure_node = [this](size_t, NodeOptions& options) {
+  void SetUp() override { StartNodes(9); }
+
+  void StartNodes(size_t node_count) {
+    StartCluster({.node_count = node_count, .configure_node = [this](size_t, NodeOptions& options) {
                     if (!seeds_.empty()) options.resolve_seeds = [seeds = seeds_] { return seeds; };
                   }});
   }
 
-  // The node at `absent_index` stops with a map that is later than the voters' images.
+  // The node at `absent_index` stops with a map that is later than the voters' images. A smaller
+  // cluster then grows to nine nodes.
   void ReplaceVoters(const pb::GroupStatus& group, std::optional<size_t> absent_index = {}) {
     for (const NodeId node : group.replicas())
       images_[GetIndex(node)] = cluster_->GetMachine(GetIndex(node)).GetDisk().CopyImage();
@@ -497,6 +500,7 @@ class ReplacedVotersForkTest : public ClusterFixture {
     if (absent_index) {
       simulator_.RunFor(10s);
       cluster_->GetMachine(*absent_index).Kill();
+      while (cluster_->GetNodeCount() < 9) cluster_->AddNode();
       simulator_.RunFor(30s);
     }
     for (const auto& [index, image] : images_) {
@@ -553,21 +557,30 @@ class ReplacedVotersForkTest : public ClusterFixture {
     return stale_index;
   }
 
-  void ExpectStaleNodeToKeepItsHistory(size_t stale_index) {
-    const auto has_conflict_with_fork = [&] {
-      const auto get_lineage = [this](size_t index) {
-        return GetLineage(cluster_->FindMember(index)->map_copy().map());
-      };
-      return AreLineagesInConflict(get_lineage(stale_index), get_lineage(images_.begin()->first));
+  void EmptyVoterOfFork() {
+    const size_t index = images_.rbegin()->first;
+    cluster_->GetMachine(index).Kill();
+    cluster_->GetMachine(index).GetDisk().Erase();
+    cluster_->StartNode(index);
+    simulator_.RunFor(10s);
+  }
+
+  bool HasConflictWithFork(size_t index) {
+    const auto get_lineage = [this](size_t node_index) {
+      return GetLineage(cluster_->FindMember(node_index)->map_copy().map());
     };
+    return AreLineagesInConflict(get_lineage(index), get_lineage(images_.begin()->first));
+  }
+
+  void ExpectStaleNodeToKeepItsHistory(size_t stale_index) {
     cluster_->StartNode(stale_index);
-    ASSERT_TRUE(has_conflict_with_fork());
+    ASSERT_TRUE(HasConflictWithFork(stale_index));
     const uint64_t stale_version = cluster_->FindMember(stale_index)->map_copy().map().version();
     simulator_.RunFor(30s);
-    EXPECT_TRUE(has_conflict_with_fork());
+    EXPECT_TRUE(HasConflictWithFork(stale_index));
     simulator_.GetNetwork().Heal();
     simulator_.RunFor(30s);
-    EXPECT_TRUE(has_conflict_with_fork());
+    EXPECT_TRUE(HasConflictWithFork(stale_index));
     EXPECT_GT(cluster_->FindMember(stale_index)->map_copy().map().version(), stale_version);
   }
 
@@ -698,11 +711,7 @@ TEST_P(ReplacedVotersForkTest, KnownIssueNoRestartedNodeFollowsAForkThatNamesIts
 
 TEST_P(ReplacedVotersForkTest, StaleNodeDoesNotFollowAForkWithAnEmptyNode) {
   const size_t stale_index = StartForkBesideStaleNode();
-  const size_t emptied_index = images_.rbegin()->first;
-  cluster_->GetMachine(emptied_index).Kill();
-  cluster_->GetMachine(emptied_index).GetDisk().Erase();
-  cluster_->StartNode(emptied_index);
-  simulator_.RunFor(10s);
+  EmptyVoterOfFork();
   ExpectStaleNodeToKeepItsHistory(stale_index);
 }
 
@@ -782,6 +791,23 @@ TEST_P(ReplacedVotersForkTest, StatusDoesNotCountTheLeaderOfAForkWithAnEarlierTe
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplacedVotersForkTest, GetTestSeeds());
+
+class UnknownVotersForkTest : public ReplacedVotersForkTest {
+ protected:
+  void SetUp() override { StartNodes(4); }
+};
+
+// An expected failure, for the known issues in README.md.
+TEST_P(UnknownVotersForkTest, KnownIssueStaleNodeThatKnowsOnlyTheForkDoesNotFollowIt) {
+  const size_t stale_index = StartForkBesideStaleNode();
+  EmptyVoterOfFork();
+  cluster_->StartNode(stale_index);
+  ASSERT_TRUE(HasConflictWithFork(stale_index));
+  simulator_.RunFor(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(HasConflictWithFork(stale_index)), "HasConflictWithFork");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UnknownVotersForkTest, GetTestSeeds());
 
 }  // namespace
 }  // namespace ridgeway::simulation

@@ -1,6 +1,8 @@
 // The procedures of "A diverged replica", for a diverged replica of the controller. The other two
 // nodes have intact disks, and may have the map of the history that the operator gives up.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/cluster_fixture.h"
 
 namespace ridgeway::simulation {
@@ -16,10 +18,12 @@ class WitnessProcedureTest : public ClusterFixture {
   void SetUp() override { StartClusterWithData(kNodeCount, /*replica_count=*/3); }
 
   void StartClusterWithData(size_t node_count, uint32_t replica_count) {
-    StartCluster(
-        {.node_count = node_count,
-         .replica_count = replica_count,
-         .configure_node = [](size_t, NodeOptions& options) { options.replacement_delay = 1h; }});
+    StartCluster({.node_count = node_count,
+                  .replica_count = replica_count,
+                  .configure_node = [this](size_t, NodeOptions& options) {
+                    options.replacement_delay = 1h;
+                    if (!seeds_.empty()) options.resolve_seeds = [seeds = seeds_] { return seeds; };
+                  }});
     FillAllShards("/data");
     simulator_.RunFor(2s);
     const pb::GroupStatus controller = GetStatus().controller();
@@ -122,6 +126,7 @@ class WitnessProcedureTest : public ClusterFixture {
   std::vector<size_t> fork_indexes_;  // The first is rolled back, and the second is stale.
   std::vector<size_t> other_indexes_;
   std::vector<NodeId> ids_;
+  std::vector<Address> seeds_;  // If not empty, those of each node that starts.
 };
 
 TEST_P(WitnessProcedureTest, NodesWithTheMapOfTheForkFollowTheRecoveredController) {
@@ -184,6 +189,22 @@ TEST_P(WitnessProcedureTest, EmptiedWitnessDoesNotGetTheIdOfANodeThatJoinedTheLo
   ASSERT_TRUE(cluster_->WaitUntilSettled()) << GetStatus().DebugString();
   ReplaceClient();
   ExpectFilledDirectory("/data");
+}
+
+// An expected failure, for the known issues in README.md.
+TEST_P(WitnessProcedureTest, KnownIssueHistoriesWithoutContactIssueDifferentIds) {
+  NodeId lost_id = kNoNode;
+  LoseMapChanges(2, /*are_others_running=*/true, [&] {
+    const size_t index = cluster_->AddNode();
+    simulator_.RunFor(10s);
+    lost_id = GetId(index);
+  });
+  StartNodes(fork_indexes_);
+  seeds_ = {cluster_->GetMachine(fork_indexes_[0]).GetAddress()};
+  const size_t joined_index = cluster_->AddNode();
+  simulator_.RunFor(10s);
+  ASSERT_NE(cluster_->FindMember(joined_index), nullptr);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(GetId(joined_index), lost_id), "lost_id");
 }
 
 // An intact shard can have its majority on both witnesses, and needs its repair between the two.
