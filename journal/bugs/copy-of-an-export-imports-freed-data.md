@@ -2,7 +2,7 @@
 
 The known remainder of [an earlier fix](import-of-a-forgotten-delivery.md).
 
-**Symptom.** `cp` or `export | tee` gave an export a new mtime. After the shards had forgotten a delivery, its import created a file with that location, with status 0.
+**Symptom.** `cp` or `export | tee` gave an export a new mtime, and a killed export kept that of its last write. After the shards had forgotten a delivery, its import created a file with that location, with status 0.
 
 **Cause.** The import took any mtime of an export's file for the time of its contents.
 

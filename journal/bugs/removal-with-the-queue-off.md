@@ -11,7 +11,7 @@ A known issue, found by a model as tester after [an undone fix](killed-restore-f
 - `garbage disable` suspends the delivery, changes the settings, removes the locations of existing files from the backlog, and resumes. The shards keep the suspension of a killed command. Whoever ends it restarts the delay, since a file may have been removed before the search.
 - If the queue may have been off since the backup, and a shard has delivered more since, `restore` compares the backup's locations with the delivered ones. It also refuses if a shard may have forgotten one of those. A backup now records each shard's backlog and `deliverable_end` for that.
 
-The verification's rules are unchanged. The search is the one that `garbage enable` runs.
+The verification's rules are unchanged. The search is the one that `garbage enable` runs. It kept only the latest of two entries, even if a collector had read the earlier one, so an import then missed that delivery; a model as tester saw that in the code. From feature version 7 on it leaves such an entry to the verification.
 
 | Rule in the servers | Why not, by reading |
 | --- | --- |

@@ -14,6 +14,7 @@
 #include "base/errors.h"
 #include "base/injected_bug.h"
 #include "base/path.h"
+#include "namespace/garbage_queue.h"
 #include "protocol/garbage_messages.h"
 
 namespace ridgeway {
@@ -62,6 +63,14 @@ Status CancelRepeatedEntries(Session& session, const LocationSet& locations, Que
     return false;
   };
   RIDGEWAY_RETURN_IF_ERROR(CancelQueuedLocations(session, rank_entry, ends).status());
+  // An entry that a reader may have got is the only record of that. The verification drops it in
+  // favor of a later one, and records it as freed.
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  QueueEnds undelivered_starts;
+  for (const pb::GarbageReply& queue : queues) {
+    if (queue.feature_version() >= kVerifiedGarbageFeatureVersion)
+      undelivered_starts[queue.shard()] = queue.header().deliverable_end();
+  }
   // A time may have changed since, so only the position identifies an entry.
   const auto is_earlier = [&](const QueuedLocation& entry) {
     const auto latest = latest_ranks.find({entry.location.object, entry.location.server});
@@ -69,7 +78,7 @@ Status CancelRepeatedEntries(Session& session, const LocationSet& locations, Que
     const auto& [time_us, is_after_start, shard, sequence] = latest->second;
     return entry.shard != shard || entry.sequence != sequence;
   };
-  return CancelQueuedLocations(session, is_earlier, ends).status();
+  return CancelQueuedLocations(session, is_earlier, ends, undelivered_starts).status();
 }
 
 Status VisitSweepCandidates(Session& session, absl::FunctionRef<void(const Location&)> visit) {

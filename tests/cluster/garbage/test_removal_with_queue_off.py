@@ -23,7 +23,7 @@ def client(cluster):
         create_files(opened_client, "/kept", [1])
         cluster.run("admin", "migrate", "/kept", "--to", 2)
         create_files(opened_client, "/deleted", [1, 2])
-        opened_client.remove_tree("/deleted", permanent=True)
+        opened_client.delete_many(["/deleted/1", "/deleted/2"])
         yield opened_client
 
 
@@ -65,3 +65,12 @@ def test_file_that_gets_a_queued_location_with_the_queue_off_keeps_its_data(clus
     create_files(client, "/reused", [2])
     client.delete("/reused/2")
     assert drain_garbage(cluster, client, held_count=1) == []
+
+
+def test_disable_keeps_the_record_of_an_unacknowledged_delivery(cluster, client):
+    assert client.read_garbage().locations == [(7, 2)]
+    create_files(client, "/reused", [2])
+    client.delete("/reused/2")
+    cluster.run("garbage", "disable")
+    result = cluster.run("import", "-", stdin=b"path,locations\n/new,7:2\n", expected_status=1)
+    assert "has delivered" in result.stderr
