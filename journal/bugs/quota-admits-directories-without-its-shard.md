@@ -23,6 +23,9 @@ sends for this prepare. Without an answer the vote is a conflict, so the client 
 We looked for one rule again, and changed nothing. The rename would have to withdraw all allowances first, as in the last row above, since nobody knows the size of a large directory before it has entered. That gives no
 tighter bound: a healthy quota admits a directory of any size below its limit, so the same creates *before* the same rename reach the same usage. But each such rename would need every shard of the quota to be up.
 
+A third look built nothing either. The withdrawal would also have to cover a destination on the quota's own shard, and so turn its local renames into transactions. Every restore from the trash
+enters a quota of `/`, so a failure of that shard just after one would stop all growth in the cluster.
+
 ## A loop of replacements
 
 **Symptom.** `create a/tmp; rename b/final` across shards got `unavailable` in its 16th round, at a constant usage. The ceiling moved with the file, and the replaced file's stayed on the destination.

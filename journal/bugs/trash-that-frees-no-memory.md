@@ -12,3 +12,5 @@ is loading. That bridges a short outage, and the purge after it returns the memo
 
 An attempt to exempt all of a leaderless shard's trash did not pass that test either: the trash stays resident, so all writes end at 91%. Unloading the replica is unsafe too.
 Creates would take its memory, and it may be the only survivor, which must be loaded again before anything can purge its trash.
+
+Since [the shares of teams](../design/memory-shares-of-teams.md), a quota on the removing team confines the first case to that team (`RemovalLoopDuringALongDelayAffectsNoOtherTeam`). Without a quota it is unchanged.

@@ -209,6 +209,9 @@ raft::StateMachine& LocalReplicas::CreateStateMachine(GroupId id, raft::Group& g
   context.change_buffer_bytes = GetChangeBufferBytes(memory_limit_bytes());
   context.memory_limit_bytes = memory_limit_bytes();
   member->replica = std::make_unique<Replica>(id, context, group);
+  for (const auto& [other_id, other] : members_) {
+    if (other->replica != nullptr) member->replica->CopyWatermarkSamples(*other->replica);
+  }
   runtime_.client_port.OpenQueue(id);
   return *(members_[id] = std::move(member))->replica;
 }

@@ -405,6 +405,10 @@ const ReplicaMetrics& Replica::metrics() const { return components_->metrics; }
 
 TrashIndex& Replica::trash_index() const { return components_->trash_index; }
 
+void Replica::CopyWatermarkSamples(const Replica& other) {
+  components_->watermark_clock.CopySamples(other.components_->watermark_clock);
+}
+
 const ShardState& Replica::state() const { return components_->state; }
 
 void Replica::Apply(LogIndex index, std::string_view command) {

@@ -73,6 +73,9 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
 
   TrashIndex& trash_index() const;
 
+  // Lets a new replica expire the trash and old writes as early as `other`, on the same node.
+  void CopyWatermarkSamples(const Replica& other);
+
   // For inspection and invariant checks.
   const ShardState& state() const;
 

@@ -24,6 +24,13 @@ std::optional<int64_t> WatermarkClock::ChooseWatermarkUs() const {
   return samples_us_.front();
 }
 
+// The next sample follows the last copied one by at least kSampleInterval.
+void WatermarkClock::CopySamples(const WatermarkClock& other) {
+  if (other.samples_us_.size() <= samples_us_.size()) return;
+  samples_us_ = other.samples_us_;
+  timer_.Start(kSampleInterval, [this] { SampleIssueTime(); });
+}
+
 void WatermarkClock::OnWatermarkChanged() const {
   // A recovery sets the watermark to the present. A jump of the issue time by kRetention would
   // shorten the delay of every garbage queue.

@@ -16,9 +16,12 @@ class WatermarkClock {
 
   explicit WatermarkClock(const ShardContext& context);
 
-  // Returns nothing if there is no record or trash to expire, or the replica is younger than
+  // Returns nothing if there is no record or trash to expire, or the samples cover less than
   // kRetention.
   std::optional<int64_t> ChooseWatermarkUs() const;
+
+  // Takes the samples of another replica on the same node, if it has more.
+  void CopySamples(const WatermarkClock& other);
 
   // Keeps the issue time ahead of the state's watermark, which outlasts a restart.
   void OnWatermarkChanged() const;

@@ -135,6 +135,47 @@ TEST_F(TrashTest, TreeExpiresAfter24HoursOnMostClocks) {
   EXPECT_EQ(ListEvents("tree_purged").at(0).reason(), "it was in the trash for 24 hours");
 }
 
+TEST_F(TrashTest, NewReplicaAsLeaderDoesNotDelayTheExpiry) {
+  test_.Mkdir("/old");
+  TrashTree("/old");
+  std::set<size_t> former_indexes;
+  size_t follower_index = 0;
+  VisitReplicas(test_.cluster(), [&](size_t index, raft::Group& group, const Replica& replica) {
+    if (replica.state().shard() != kFirstShard) return;
+    former_indexes.insert(index);
+    if (!group.IsLeader()) follower_index = index;
+  });
+  for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+    test_.cluster().GetMachine(index).JumpWallClock(25h);
+  }
+  const TimePoint end_time = test_.simulator().Now() + 400s;
+  test_.simulator().RunFor(2min);
+  test_.cluster().GetMachine(follower_index).Kill();
+  test_.simulator().RunFor(90s);
+  // The other replicas lose their samples, in case one of them leads again.
+  for (const size_t index : former_indexes) {
+    if (index == follower_index) continue;
+    test_.cluster().GetMachine(index).Kill();
+    test_.cluster().StartNode(index);
+  }
+  NodeId new_node = kNoNode;
+  while (test_.simulator().Now() < end_time) {
+    VisitReplicas(test_.cluster(), [&](size_t index, raft::Group& group, const Replica& replica) {
+      if (replica.state().shard() != kFirstShard) return;
+      if (!former_indexes.contains(index)) {
+        new_node =
+            test_.cluster().FindMember(index)->replicas().members().at(kFirstShard)->context->id;
+      } else if (group.IsLeader() && new_node != kNoNode) {
+        group.TransferLeadership(new_node);
+      }
+    });
+    test_.simulator().RunFor(20ms);
+  }
+  test_.cluster().StartNode(follower_index);
+  ASSERT_NE(new_node, kNoNode);
+  EXPECT_THAT(ListTrashedPaths(), testing::IsEmpty());
+}
+
 TEST_F(TrashTest, ListsThousandsOfTreesAndKeepsOtherEvents) {
   constexpr size_t kTreeCount = kMaxEventCount + 100;
   for (size_t index = 0; index < kTreeCount; ++index) {
