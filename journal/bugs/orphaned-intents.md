@@ -26,3 +26,8 @@ directories, which keep their keys. These designs were considered and not built,
 | Admit one whose source's version clock is below that of the first | Sound, but seldom true |
 | Move the first import's entries from the tree into its intent | Only for 128 KiB, far below a partition of the balancer |
 | Check each chunk against the directory keys of the first | Needs a set without a bound in the replicated state, and several open imports in each user of `IntentTable::import` |
+
+A later look, by reasoning only, found one more design, which was not built either. Two imports share a key only if the first was aborted, and its directories then reached the second one's source.
+So each shard could keep, for every other shard, the highest transaction number from which it has received entries, directly or not, and send that vector with each import. The destination could admit a second import whose vector is below the first one's number.
+That adds replicated state and a field to every handover. A recovery can reuse transaction numbers and restores migrated garbage, so it would have to invalidate all vectors.
+Refusing exports while an abort is unacknowledged would be simpler, but only moves the blockage to the source when the destination fails.

@@ -61,3 +61,10 @@ the other replicas' logs only from the load on. So those took its memory during 
 | Also, the reservation starts with the offer | 113, 113, 115, 116 |
 
 The first change stays, for a snapshot that is loaded while it arrives: its ceiling was 89 MiB, against 75 with all buffers. No run has shown that case by itself.
+
+## Later
+
+The log that fits no replica is fixed in `restart-exceeds-the-memory-limit.md`. The suspended follower's log stays open. Two designs were rejected on paper:
+
+- Storing a snapshot without loading it. A node now refuses to start with such a file, so this needs a replica that has a snapshot and no state, in elections, transfers and `recover-shard` too.
+- Declining entries above some size of the log. That bounds it, but takes the follower out of the majority while its disk still has space. One more failure would then stop the deletes that free its memory.

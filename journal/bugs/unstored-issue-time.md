@@ -31,6 +31,6 @@ has stored nothing for 12 hours, a node that restarts reports no time for 5 s.
 The 5 s existed only so that writes do not need the controller. But any disk is evidence enough, since after a restart all nodes adopt the highest time. So a node now writes such a step to its own file `issue-time`,
 and reports it once either that file or the map has it. While all disks stall, no node reports it, and no write could succeed anyway.
 
-**Tests.** `ClientWritesAfterAPowerLossErasesALongUnstoredClockStep`, the former expected failure, and `ClientWritesAfterARestartThatEndsAClockStepWithoutTheController`.
+**Tests.** `ClientWritesAfterAPowerLossErasesALongUnstoredClockStep`, the former expected failure, and `ReportedClockStepOutlastsAPowerLossWithoutTheController`.
 
 **Limits.** A node whose write of the file fails, as on a full disk, reports the step regardless, because deletes need the time. The step is also lost if the nodes that stored it stay down.

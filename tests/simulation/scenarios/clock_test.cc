@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
 
@@ -221,22 +220,33 @@ TEST_P(ClockScenarioTest, ClientWritesAfterAPowerLossErasesALongUnstoredClockSte
   UseEveryShard();
 }
 
-// Only the nodes' own files have the step.
-TEST_P(ClockScenarioTest, ClientWritesAfterARestartThatEndsAClockStepWithoutTheController) {
-  std::vector<size_t> stopped_indexes;
+// Only the files of the nodes without a replica of the controller have the step.
+TEST_P(ClockScenarioTest, ReportedClockStepOutlastsAPowerLossWithoutTheController) {
+  size_t healthy_index = kNodeCount;
   for (size_t index = 0; index < kNodeCount; ++index) {
     if (test_.cluster().FindMember(index)->replicas().members().contains(kControllerGroup)) {
-      stopped_indexes.push_back(index);
+      test_.cluster().GetMachine(index).GetDisk().GetConditions().is_stalled = true;
+    } else {
+      healthy_index = index;
     }
   }
-  for (const size_t index : stopped_indexes) test_.cluster().GetMachine(index).Kill();
+  ASSERT_LT(healthy_index, kNodeCount);
+  const auto query_issue_time = [&] {
+    pb::ControlRequest request;
+    request.mutable_route_query();
+    return test_.cluster().ControlAt(healthy_index, request)->routes().issue_time_us() * 1us;
+  };
   JumpClocks(kNodeCount, GetParam());
   test_.simulator().RunFor(8s);
-  test_.ReplaceClient(2s);
-  test_.Lookup("/1");  // Fetches the issue time, whether or not the shard has a majority.
+  const Duration reported_time = query_issue_time();
+  ASSERT_GT(reported_time, 0s);
   JumpClocks(kNodeCount, -GetParam());
-  for (const size_t index : stopped_indexes) test_.cluster().StartNode(index);
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    test_.cluster().GetMachine(index).LosePower();
+  }
+  SetDisksStalled(false);
   RestartCluster();
+  EXPECT_GT(query_issue_time(), reported_time - 12h);
   UseEveryShard();
 }
 
