@@ -33,9 +33,10 @@ def test_repeated_options_succeed(create_cluster):
 
 def test_option_that_a_new_node_takes_succeeds_with_a_note(create_cluster):
     cluster = create_cluster(node_count=1)
+    cluster.node_count = 2
     for _ in range(2):
-        result = cluster.run("cluster", "start", "--directory", cluster.directory, "--nodes", 2,
-                             "--memory-limit-mib", 512)
+        result = cluster.run("cluster", "start", "--directory", cluster.directory,
+                             "--nodes", cluster.node_count, "--memory-limit-mib", 512)
         assert NOTE in result.stderr
 
 
