@@ -117,3 +117,5 @@ The run took 978 core-hours, against 645 predicted. A delayed command idled the 
 A generator writes its result only after the final pass. Wait for the generators' exit before the last fetch.
 
 The rehearsal left a generator no margin: 32,000/s had worked once, at a steal time of 4%. Run the bare echo at the full rate before the load, and give up a set of machines that cannot carry it. Here it came after the load, and had already lost 0.7%.
+
+[A second run](second-run-with-four-billion-entries.md) followed the fixes of these causes.

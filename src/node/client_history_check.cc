@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kMaxVerifiedEntryCount = 1024;
 // A notice costs as much as a reply, and all clients of a shard need one after each leader change.
-constexpr uint32_t kFirstAttemptsPerNotice = 16;
+constexpr uint32_t kFramesPerNotice = 16;
 
 }  // namespace
 
@@ -58,14 +58,17 @@ bool ClientHistoryCheck::IsEmptyReplica(ShardId shard) const {
          member->second->group->GetHistory().back().term == 0;
 }
 
-// A retry may follow a timeout of the former leader. A write is redirected anyway.
+// A retry may follow a timeout of the former leader. In the same term it more likely follows a
+// queue, which a notice for each retry would lengthen. A write is redirected anyway.
 void ClientHistoryCheck::CorrectLocation(ShardId shard, RequiredEntry entry,
                                          const ClientOrigin& origin, std::string_view frame) {
   ByteReader reader(frame);
-  if (!IsRead(reader.ReadFixed<Operation>()) ||
-      (!IsRetryId(reader.ReadVarint()) && ++frame_count_ % kFirstAttemptsPerNotice != 0) ||
-      copy_.GetRequiredEntry(shard) <= entry || !replicas_.members().contains(shard) ||
-      HasMapConflict()) {
+  if (!IsRead(reader.ReadFixed<Operation>())) return;
+  const bool is_sampled = ++frame_count_ % kFramesPerNotice == 0;
+  if (!is_sampled && !IsRetryId(reader.ReadVarint())) return;
+  const RequiredEntry recorded_entry = copy_.GetRequiredEntry(shard);
+  if (recorded_entry <= entry || (!is_sampled && recorded_entry.term == entry.term) ||
+      !replicas_.members().contains(shard) || HasMapConflict()) {
     return;
   }
   RIDGEWAY_COVER("node.sends_location_notice");

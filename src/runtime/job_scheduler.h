@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "runtime/backlog_meter.h"
 #include "runtime/task.h"
 
 namespace ridgeway {
@@ -84,6 +85,8 @@ class JobScheduler {
   Duration GetRunTime(Duration event_time, Duration batching_interval) const;
   void SetRoundTrip(Duration round_trip) { round_trip_ = round_trip; }
 
+  BacklogMeter& backlog() { return backlog_; }
+
   // Requires HasReadyJobs.
   void RunSlice(FinishCallback finish);
 
@@ -93,6 +96,7 @@ class JobScheduler {
   std::vector<Job*>::iterator FindJobBeforeSend();
 
   Task on_ready_;
+  BacklogMeter backlog_;
   std::vector<Job*> ready_jobs_;  // In the order in which they became ready.
   Job* running_job_ = nullptr;
   uint64_t next_send_number_ = 1;  // Counts the slices of WorkClass::kEvent.

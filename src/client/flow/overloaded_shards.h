@@ -12,8 +12,10 @@ namespace ridgeway {
 // general, and it contains every shard: a client calls most of them too rarely to learn of theirs.
 class OverloadedShards {
  public:
+  bool IsGeneral(TimePoint now) const { return now < general_expiry_; }
+
   bool Contains(ShardId shard, TimePoint now) const {
-    return now < general_expiry_ || std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return IsGeneral(now) || std::ranges::any_of(entries_, [&](const Entry& entry) {
              return entry.shard == shard && now < entry.expiry;
            });
   }

@@ -4,7 +4,6 @@
 
 #include "base/coverage.h"
 #include "base/errors.h"
-#include "raft/snapshot/block_interval.h"
 
 namespace ridgeway::raft {
 
@@ -37,7 +36,7 @@ void SnapshotSender::HandleReply(const Message& reply) {
     AcknowledgeBlocks(reply.sequence);
     if (has_sent_last_block_ && window_.empty()) return Finish(index_);
     receiver_interval_ =
-        std::min<uint64_t>(reply.position.index, options_.tick_interval / 1us) * 1us;
+        std::min<uint64_t>(reply.position.index, kMaxSnapshotBlockInterval / 1us) * 1us;
   }
   ResendLostBlocks(reply.commit_index, reply.index);
   ReadNextBlock();
@@ -84,8 +83,9 @@ void SnapshotSender::ReadNextBlock() {
 void SnapshotSender::SendNextBlock() {
   const Duration rate_delay =
       Duration(1s) * stream_->block.size() / options_.snapshot_bytes_per_second;
-  next_block_time_ = loop_.Now() + std::max({rate_delay, receiver_interval_,
-                                             GetSnapshotBlockInterval(loop_, log_)});
+  const Duration interval = pacer_.AddBlock(
+      loop_.Now(), std::max(receiver_interval_, GetSnapshotBlockInterval(loop_, log_)));
+  next_block_time_ = loop_.Now() + std::max(rate_delay, interval);
   is_preparing_block_ = false;
   has_sent_last_block_ = stream_->is_at_end;
   if (has_sent_last_block_) {

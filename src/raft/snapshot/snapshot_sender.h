@@ -9,6 +9,7 @@
 #include "raft/core/message.h"
 #include "raft/options.h"
 #include "raft/snapshot/background_steps.h"
+#include "raft/snapshot/block_interval.h"
 #include "raft/snapshot/snapshot_header.h"
 #include "raft/snapshot/transfer_window.h"
 #include "raft/state_machine.h"
@@ -77,6 +78,7 @@ class SnapshotSender {
   bool has_sent_last_block_ = false;
   bool has_exceeded_memory_limit_ = false;
   TransferWindow window_limit_;
+  TransferPacer pacer_{loop_.Now()};
   Duration receiver_interval_{};  // The time between two blocks that the receiver asks for.
   uint64_t probe_count_ = 0;
   std::string unused_buffer_;  // The capacity of the last acknowledged block.

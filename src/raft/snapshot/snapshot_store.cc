@@ -153,6 +153,8 @@ void SnapshotStore::StartReception(NodeId sender, const Message& block, LogIndex
     return SendRejection(sender, block.nonce, 0);
   }
   CancelJob();
+  spdlog::info("event=receiving_snapshot group={} index={} peer={}", group_, header->position.index,
+               sender);
   StartJob(Job::kReceive, BackgroundExecutor::kRecovery, *header, handler_.CreateReceptionLoader());
   reception_ = {.sender = sender,
                 .nonce = block.nonce,

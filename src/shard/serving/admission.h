@@ -31,6 +31,8 @@ class Admission {
     Queue& queue = queues_[GetQueueIndex(static_cast<Operation>(frame[0]))];
     queue.cheap_byte_balance += IsCostly(frame) ? -std::ssize(frame) : std::ssize(frame);
     if (!queue.monitor.ObserveDelay(now, delay)) return;
+    loop_.GetScheduler().backlog().ObserveQueue(now, queue.monitor.GetStandingDelay(now),
+                                                QueueMonitor::kInterval);
     const bool is_mostly_cheap = std::exchange(queue.cheap_byte_balance, 0) > 0;
     // An interval only makes calls share frames. Once those are full, the clients' windows limit
     // the load, and a longer interval would outlast the overload.

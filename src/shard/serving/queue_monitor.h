@@ -9,6 +9,8 @@ namespace ridgeway {
 // Derives the state of a receive queue from the delays of the frames that leave it.
 class QueueMonitor {
  public:
+  static constexpr Duration kInterval = 12ms;
+
   // Returns true if an interval has ended, and so the results below have changed.
   bool ObserveDelay(TimePoint now, Duration delay) {
     const bool ends_interval = now >= interval_start_ + kInterval;
@@ -26,7 +28,6 @@ class QueueMonitor {
   double GetOfferedRatio() const { return offered_ratio_; }
 
  private:
-  static constexpr Duration kInterval = 12ms;
   static constexpr double kMaxOfferedRatio = 4;
 
   // `arrival` is that of the first frame. After a gap in the arrivals, the queue has been empty.

@@ -65,6 +65,7 @@ class BurstRun {
     }
     for (const AsyncClient* client : clients_) {
       result_.timeout_count += client->GetStatistics().timeout_count;
+      result_.route_query_count += client->GetStatistics().route_query_count;
     }
     result_.attempt_count = CountAttempts() - setup_attempt_count;
     return std::move(result_);

@@ -83,6 +83,7 @@ struct BurstResult {
   uint64_t relayed_read_count = 0;
   uint64_t attempt_count = 0;
   uint64_t timeout_count = 0;
+  uint64_t route_query_count = 0;
   // From the start of the burst until the first node has a read plan.
   std::optional<Duration> first_plan_delay;
 };

@@ -35,6 +35,22 @@ TEST_P(GeneralOverloadTest, HalfAsMuchAgainAsTheCapacityIsServedWithoutAFailure)
 
 INSTANTIATE_TEST_SUITE_P(ThreadCounts, GeneralOverloadTest, testing::Values(1, 2));
 
+// Each client is idle at times, so that its routes are stale when an attempt times out.
+TEST(GeneralOverloadOfManyClientsTest, FewTimeoutsCauseARouteQuery) {
+  const BurstOptions options{.node_count = 6,
+                             .thread_count = 1,
+                             .client_count = 1200,
+                             .node_capacity = 1500,
+                             .round_trip_ms = 4,
+                             .background_load = 0.4,
+                             .surge_load = 0.5,
+                             .burst_s = 6,
+                             .recovery_s = 1};
+  const BurstResult result = RunBurst(options);
+  ASSERT_GT(result.timeout_count, 10 * options.client_count);
+  EXPECT_LT(result.route_query_count, 4 * options.client_count);  // One is its first.
+}
+
 // A known issue: with this many clients, even the longest send interval admits more frames than
 // the nodes can read, and overdue calls get few attempts.
 TEST(GeneralOverloadOfManyClientsTest, KnownIssueOldestCallsTimeOut) {

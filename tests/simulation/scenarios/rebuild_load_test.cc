@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "protocol/request_id.h"
 #include "protocol/required_entry.h"
 #include "simulation/scenarios/large_files.h"
 #include "simulation/scenarios/open_loop_load.h"
@@ -61,6 +62,32 @@ class RebuildLoadTest : public testing::Test {
     EXPECT_EQ(test_.cluster().FindIndex(update.groups(0).leader()), test_.GetLeaderIndex(shard));
   }
 
+  // Sends `frame_count` retries of a lookup to the leader, from a client that knows `entry`.
+  size_t CountNoticesToRetries(ShardId shard, RequiredEntry entry, size_t frame_count) {
+    Process& process = test_.simulator().AddMachine().Start();
+    size_t notice_count = 0;
+    network_.SetFilter([&](const Message& message) {
+      if (message.destination != process.GetAddress()) return true;
+      Reply reply;
+      for (ByteReader reader(message.bytes); !reader.empty() && DecodeReply(reader, reply);) {
+        notice_count += reply.request_id == kLocationNoticeId;
+      }
+      return true;
+    });
+    const auto transport = process.CreateClientTransport();
+    const std::string path = GetDirectory(shard) + "/0";
+    for (size_t index = 1; index <= frame_count; ++index) {
+      std::string frame;
+      AppendFramePrefix(entry, frame);
+      AppendRequest({.request_id = 32 * index + 2, .timeout_ms = 1000, .path = path}, frame);
+      transport->Send(test_.GetLeaderMachine(shard).GetAddress(), shard, frame,
+                      ClientTransport::Delivery::kDatagram);
+    }
+    test_.simulator().RunFor(100ms);
+    network_.SetFilter(nullptr);
+    return notice_count;
+  }
+
   Scenario test_{1, [](size_t, NodeOptions& options) {
                    options.replacement_delay = 3s;
                    options.raft.min_snapshot_log_bytes = 64 << 10;
@@ -120,6 +147,29 @@ TEST_F(RebuildLoadTest, ClientsAvoidEmptyLearnersAndTheLostNode) {
   network_.GetConditions() = {};
   test_.cluster().StartNode(lost_index);
   EXPECT_TRUE(test_.cluster().WaitUntilSettled(10min));
+}
+
+// A rebuild changes the membership of most shards at once, and its load causes retries.
+TEST_F(RebuildLoadTest, EachRetryGetsANoticeOnlyAfterAChangeOfLeader) {
+  constexpr ShardId kShard = 2;
+  SimulatedCluster& cluster = test_.cluster();
+  const size_t leader_index = test_.GetLeaderIndex(kShard);
+  const RequiredEntry entry = cluster.FindMember(leader_index)->map_copy().GetRequiredEntry(kShard);
+  size_t follower_index = 0;
+  VisitReplicas(cluster, [&](size_t index, raft::Group& group, const Replica& replica) {
+    if (replica.state().shard() == kShard && !group.IsLeader()) follower_index = index;
+  });
+  cluster.GetMachine(follower_index).LosePower();
+  test_.simulator().RunFor(8s);
+  ASSERT_EQ(test_.GetLeaderIndex(kShard), leader_index);
+  EXPECT_EQ(CountNoticesToRetries(kShard, entry, 64), 4U);
+
+  cluster.GetMachine(leader_index).LosePower();
+  test_.simulator().RunFor(2s);
+  EXPECT_EQ(CountNoticesToRetries(kShard, entry, 64), 64U);
+  cluster.StartNode(follower_index);
+  cluster.StartNode(leader_index);
+  EXPECT_TRUE(cluster.WaitUntilSettled(10min));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // A follower of shard 1 falls behind its leader's compacted log, and needs a snapshot.
 
 #include "simulation/scenarios/large_files.h"
+#include "simulation/scenarios/open_loop_load.h"
 
 namespace ridgeway::simulation {
 namespace {
@@ -92,6 +93,29 @@ TEST_F(SnapshotTransferTest, LoadedReceiverSlowsAnIdleSender) {
   test_.simulator().RunFor(25ms);
   EXPECT_EQ(block_count_, 3);
   EXPECT_TRUE(WaitUntilFollowerIsCurrent(5s));
+}
+
+TEST_F(SnapshotTransferTest, BacklogOfRequestsSlowsTheTransfer) {
+  network_.Isolate(GetFollowerAddress());
+  OpenLoopLoad load(test_, 1000);
+  const OpenLoopLoad::RequestStarter start_lookup = [](AsyncClient& client, const auto& done) {
+    client.Lookup("/a", {}, [done](const auto& entry) { done(entry.ok()); });
+  };
+  test_.simulator().GetCpuCosts() = {.client_frame = 200us, .client_reply = 300us};
+  constexpr double kRate = 20'000;  // More than all nodes can serve.
+  load.OfferRequests(start_lookup, kRate, 1s);
+  network_.Heal();
+  CountBlocks();
+  for (int count = 0; count < 1000 && block_count_ == 0; ++count) {
+    load.OfferRequests(start_lookup, kRate, 5ms);
+  }
+  load.OfferRequests(start_lookup, kRate, 100ms);
+  EXPECT_GE(block_count_, 2);
+  EXPECT_LE(block_count_, 4);
+  load.OfferRequests(start_lookup, kRate, 1s);
+  EXPECT_GT(GetFollowerEntryCount(), 200);
+  test_.simulator().GetCpuCosts() = {};
+  load.Summarize(TimePoint());
 }
 
 class OversizedSnapshotTest : public SnapshotTransferTest {
