@@ -39,7 +39,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A cold client of a large cluster loads few bytes](design/cold-clients.md)
 - [One generator for all features and operator commands](design/combination-generator.md)
 - [Link-time and profile-guided optimization](design/compiler-optimization.md)
-- [A node measures the queue of its link (not merged)](design/congested-links.md)
+- [A node measures the queue of its link](design/congested-links.md)
 - [Nodes that share a core](design/core-sharing.md)
 - [The cost of the bug fixes since 95d95ac](design/cost-of-bug-fixes.md)
 - [The cost of the safety fixes after 0.2.0](design/cost-of-safety-fixes.md)
@@ -90,10 +90,13 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Starting and stopping nodes from the command line](design/local-cluster.md)
 - [Packing the log, pacing snapshots, and the cost of a commit](design/log-packing.md)
 - [Where a lookup waits under load](design/lookup-latency.md)
+- [The loss of a failure domain under load](design/loss-of-a-domain-under-load.md)
 - [Recovery from a lost majority](design/lost-majority.md)
 - [`peak` with two threads a node: the rate at 200M entries](design/main-job.md)
 - [One memory account](design/memory-account.md)
 - [What bounds each use of a node's memory](design/memory-bounds.md)
+- [Checking a node's memory in the combinations](design/memory-checker.md)
+- [Whom the trash and the queued locations count for](design/memory-shares-of-teams.md)
 - [Staging, garbage and forwarding in a migration](design/migration.md)
 - [The mount's five rules](design/mount-rules.md)
 - [The mount's speed](design/mount-speed.md)
@@ -118,6 +121,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Reads without the leader](design/reads-without-leader.md)
 - [The share of receiving, and overloads of half as much again](design/receive-share.md)
 - [The first whole run of the release check](design/release-check.md)
+- [Leaks and suspensions that stay](design/remaining-garbage-leaks.md)
 - [The known losses that remain, and why](design/remaining-losses.md)
 - [The next request path: two threads a node, without forwarding](design/request-path-choice.md)
 - [Memory and disk limits](design/resource-limits.md)
@@ -130,6 +134,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Scans on the shards](design/scans-on-the-shards.md)
 - [One scheduler](design/scheduler.md)
 - [Sealed trees](design/seals.md)
+- [The second run with four billion entries](design/second-run-with-four-billion-entries.md)
 - [When the controller adds shards](design/shard-growth.md)
 - [The cost of lookups, writes and a bulk load in a shard's state](design/shard-state-speed.md)
 - [The shared log](design/shared-log.md)
@@ -202,7 +207,9 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A checker blamed the product for a writer's duplicate of a freed object](bugs/checker-blames-a-duplicate-of-a-freed-object.md)
 - [A checker expected a recovery to name an owner that a restore added after its search](bugs/checker-expects-a-warning-for-a-later-owner.md)
 - [A checker reported a purge for a snapshot that did not fit](bugs/checker-ignores-a-snapshot-above-the-memory-limit.md)
+- [A checker reported an exact usage that existed within one step](bugs/checker-misses-the-usage-within-a-step.md)
 - [The checkpoint example hung or leaked when one process was killed](bugs/checkpoint-example-crashes.md)
+- [`admin check` failed after the `peak` workload](bugs/checkpoint-markers-share-locations.md)
 - [The client library aborted its application](bugs/client-aborts-application.md)
 - [A `ClientContext` kept old credentials, and could not start again](bugs/client-context-state.md)
 - [A client with intact seeds reached a fork](bugs/client-reaches-a-fork.md)
@@ -217,6 +224,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The example collector retried without a delay](bugs/collector-example-spins.md)
 - [A combination never settled, because a shard was larger than the memory limit](bugs/combination-backlog-exceeds-the-memory-limit.md)
 - [A combination seed with a long outage took many minutes of CPU time](bugs/combination-seed-with-a-long-outage-runs-for-minutes.md)
+- [A command reached the controller of a fork](bugs/command-reaches-the-controller-of-a-fork.md)
 - [Commands destroyed or confused the operator's files](bugs/commands-destroy-files.md)
 - [Commands and procedures exited with 0 without doing their work](bugs/commands-report-false-success.md)
 - [Batches that started together had four windows pending](bugs/concurrent-batches-exceed-their-window.md)
@@ -227,6 +235,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A recovery of the controller ended an upgrade hold](bugs/controller-recovery-ends-upgrade-hold.md)
 - [A node with a copied address had a running node removed](bugs/copied-address.md)
 - [File copies verified each other](bugs/copies-verify-each-other.md)
+- [The copy of an outdated export created files with freed data](bugs/copy-of-an-export-imports-freed-data.md)
 - [A restored copy reused a forgotten term](bugs/copy-reuses-term.md)
 - [A cursor of a lost history skipped or repeated changes](bugs/cursor-of-a-lost-history.md)
 - [`get_change_cursor` failed when hundreds of readers started together](bugs/cursor-requests-time-out.md)
@@ -250,6 +259,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Two stalls of the event loop: route changes and the text log](bugs/event-loop-stalls.md)
 - [A node with an expired certificate kept its leaderships](bugs/expired-leader.md)
 - [Two expired seeds of three failed new clients](bugs/expired-seeds-fail-new-clients.md)
+- [A client's wrong clock made an outdated export look current](bugs/export-dated-by-the-client-clock.md)
 - [The output of a failed `export` looked complete](bugs/failed-export-looks-complete.md)
 - [Each failed join stayed in the cluster map](bugs/failed-joins-accumulate.md)
 - [A restart trusted a batch whose sync had failed](bugs/failed-sync.md)
@@ -264,6 +274,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A leader of more than three voters stepped down after 0.5 s without a quorum](bugs/five-voters-step-down-early.md)
 - [Followers refused reads after a membership change](bugs/followers-refuse-reads-after-a-membership-change.md)
 - [A node deleted the temporary files of other programs](bugs/foreign-files.md)
+- [Another program's lock on a log segment blocked a node's start](bugs/foreign-lock-blocks-a-start.md)
 - [A fork damaged the intact nodes](bugs/fork-damages-intact-nodes.md)
 - [A child with its parent's process id kept the parent's identity](bugs/fork-detection.md)
 - [A reported fork delivered garbage through a new node, or after a restart](bugs/fork-forgets-its-conflict.md)
@@ -325,7 +336,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [An fsspec writer published from its finalizer](bugs/fsspec-writer-finalizer.md)
 - [A full disk blocked the repair of a large snapshot](bugs/full-disk-blocks-the-repair-of-a-snapshot.md)
 - [A node that knew of a fork still delivered garbage](bugs/garbage-delivery-beside-a-fork.md)
-- [Queued locations escape quotas (open for the trash)](bugs/garbage-escapes-quotas.md)
+- [Queued locations escape quotas](bugs/garbage-escapes-quotas.md)
 - [Three more ways to free live data, and messages after a failed send](bugs/garbage-review-fixes.md)
 - [`garbage enable` overtook an acknowledged purge](bugs/garbage-setting-overtook-purge.md)
 - [A loss of UDP left a storm of handshakes](bugs/handshake-storm.md)
@@ -339,11 +350,13 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Import judges a column by its name](bugs/import-columns.md)
 - [An import without the admin role leaked a moved location](bugs/import-leaks-moved-location.md)
 - [An import missed a shared file while its shard was down](bugs/import-misses-a-shared-file-on-a-down-shard.md)
+- [An import missed the deliveries that a shard forgot while it ran](bugs/import-misses-deliveries-while-it-runs.md)
 - [An import created a file whose data was freed long ago](bugs/import-of-a-forgotten-delivery.md)
 - [An import could create a file whose data the garbage queue then freed](bugs/import-of-queued-locations.md)
 - [`import --keep-going` omitted the rest of its input](bugs/import-omits-lines.md)
 - [An import refused a live location that an update had moved](bugs/import-refuses-a-moved-location.md)
 - [An import into a slow shard timed out while it made progress](bugs/import-starves-its-own-lines.md)
+- [An import took an old leader's silence for no deliveries](bugs/import-trusts-an-old-leader.md)
 - [Three inputs made `import --update` damage files silently](bugs/import-update-input.md)
 - [Import input that loses data](bugs/import-validation.md)
 - [Imports, restores and recoveries beside shared files](bugs/imports-beside-shared-files.md)
@@ -363,6 +376,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The last host of a cluster trusted a clock that had been outvoted](bugs/last-host-trusts-its-clock.md)
 - [A late copy of a control request undid a later one](bugs/late-control-requests.md)
 - [A timed-out `garbage enable` configured a shard that was added later](bugs/late-garbage-settings-on-a-new-shard.md)
+- [A late probe reply stopped both processes of a node](bugs/late-probe-reply-stops-both-processes.md)
 - [A change of leader restarted a rebuild from zero](bugs/leader-change-restarts-transfer.md)
 - [A starved or unreachable leader kept its leadership](bugs/leader-keeps-writes-that-it-cannot-serve.md)
 - [A leader lease gave stale reads](bugs/leader-lease.md)
@@ -380,6 +394,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A node without its identity discarded an intact log](bugs/lost-identity.md)
 - [The memory alert did not fire on small nodes](bugs/memory-alert-on-small-nodes.md)
 - [Plain use took nodes above their memory limit](bugs/memory-outside-the-account.md)
+- [`restore --merge` replaced the garbage delay of a serving cluster](bugs/merge-replaces-the-garbage-delay.md)
 - [A migration waited for its stream to drain](bugs/migration-waits-for-empty-stream.md)
 - [A mirror removed more than its limit, and trusted a truncated listing](bugs/mirror-removes-more-than-its-plan.md)
 - [A replica whose state differed kept serving](bugs/mismatched-replica-keeps-serving.md)
@@ -388,7 +403,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [With `--file-ttl`, a write to one name overwrote another file](bugs/mount-cached-name-of-moved-file.md)
 - [An incremental backup missed an old file that replaced another](bugs/mount-change-time-of-replacement.md)
 - [The mount's appends were torn, starved or misplaced](bugs/mount-damaged-appends.md)
-- [A refused publication discarded bytes that other descriptors relied on](bugs/mount-discarded-shared-draft.md)
+- [A refused publication discarded bytes that descriptors relied on](bugs/mount-discarded-shared-draft.md)
 - [A failed or killed write through the mount replaced good contents](bugs/mount-failed-overwrites.md)
 - [Calls of a mount outlasted its death and fatal signals](bugs/mount-hangs.md)
 - [Refused changes that only a reader kept lost a `utime`, and stopped other calls](bugs/mount-orphaned-draft.md)
@@ -409,11 +424,12 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The exemptions of the combination checkers, narrowed](bugs/narrowed-checker-exemptions.md)
 - [Transactions below a path starved its rename, `du` and every backup](bugs/nested-transactions-starve-a-cut.md)
 - [New clients, a job's start and a checkpoint miss P5](bugs/new-clients-miss-isolation.md)
+- [A new replica as leader delayed the expiry of the trash](bugs/new-replica-delays-expiry.md)
 - [A shard that was added during a recovery hid the loss of the garbage settings](bugs/new-shard-hides-lost-garbage-settings.md)
 - [A shard that was added during a recovery delivered garbage](bugs/new-shard-ignores-recovery-suspension.md)
 - [A recovery refused a shard that could never elect a leader](bugs/new-shard-without-a-first-leader.md)
 - [The change feed gives no cursor after the recovery of an unused shard](bugs/no-cursor-after-recovery-of-an-unused-shard.md)
-- [Small nodes with five replicas become full early (open)](bugs/nodes-become-full-early.md)
+- [Small nodes with five replicas become full early](bugs/nodes-become-full-early.md)
 - [A rename of release 0.2.0 returned the locations of a shared file](bugs/old-rename-returns-shared-locations.md)
 - [One clock, or an outage, expired the trash and the garbage delay early](bugs/one-clock-expired-data.md)
 - [One clock ended the delay of garbage from before the upgrade](bugs/one-clock-expired-upgraded-garbage.md)
@@ -462,6 +478,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Readers kept a lost leader for good](bugs/readers-keep-a-lost-leader.md)
 - [Lookups waited for a new leader's first commit](bugs/reads-wait-for-first-commit.md)
 - [A rebuild chose a full disk, and never chose again](bugs/rebuild-destination.md)
+- [The start of a rebuild caused a retry storm](bugs/rebuild-starts-a-retry-storm.md)
 - [A controller that was recovered from a replaced voter never reported](bugs/recovered-controller-never-reports.md)
 - [A fork whose controller was recovered revokes intact nodes](bugs/recovered-fork-revokes-intact-nodes.md)
 - [A recovery that 95d95ac began reissued versions](bugs/recovery-across-upgrade.md)
@@ -489,6 +506,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The report of a recovery understated the loss](bugs/recovery-understates-loss.md)
 - [The independent check found no relayed answer](bugs/relay-check-without-evidence.md)
 - [One client's loop of removals purged the trash of all others](bugs/removal-loop-evicts-trash.md)
+- [An earlier entry freed a file that was removed with the queue off](bugs/removal-with-the-queue-off.md)
 - [A removed container counted as a lost host](bugs/removed-container-is-a-lost-host.md)
 - [A removed node executed the commands of a revoked administrator](bugs/removed-node-accepts-revoked-administrator.md)
 - [A shard that a removed node led counted as lost](bugs/removed-node-leads-a-shard.md)
@@ -498,7 +516,9 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A repeated restore copied a renamed directory](bugs/repeated-restore-duplicates-renamed-files.md)
 - [A repeated restore copied live files into the trash](bugs/repeated-restore-duplicates-trash.md)
 - [A request to a removed replica was never answered](bugs/request-of-a-removed-replica.md)
+- [A restart, a replay and the garbage queue took a node above its memory limit](bugs/restart-exceeds-the-memory-limit.md)
 - [A node could not restart while another program filled its disk](bugs/restart-on-full-disk.md)
+- [Each restart gave a team a new share of the garbage queue](bugs/restart-renews-garbage-share.md)
 - [A verified backup with many or deep seals did not restore](bugs/restore-fails-on-seals.md)
 - [`restore` accepted backups whose data had been freed](bugs/restore-freed-data.md)
 - [`restore --to` stopped midway if the empty destination had a mode](bugs/restore-into-a-prepared-directory.md)
@@ -509,8 +529,10 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A copy that was restored over the files passed for the original](bugs/restore-over-files.md)
 - [One failed entry blocked `restore --step finish` for ever](bugs/restore-step-with-skipped-entry-blocks-finish.md)
 - [`restore` gave a location two owners](bugs/restore-two-owners.md)
+- [A restored cluster imported locations that the former one had freed](bugs/restored-cluster-forgets-deliveries.md)
 - [`garbage resume recover-shard` freed live data](bugs/resume-ends-recovery-suspension.md)
 - [`garbage resume` left a killed restore's copies unmarked](bugs/resume-leaves-copies-unmarked.md)
+- [`garbage resume` searched before the end of a fence if no suspension was free](bugs/resume-without-a-free-suspension.md)
 - [A retry table's limit fell below its size](bugs/retry-limit-below-size.md)
 - [Review of changed tests after clones and the change feed](bugs/review-of-changed-tests-after-clones-and-the-feed.md)
 - [Review of changed tests after the work on routes and scans](bugs/review-of-changed-tests-after-routes-and-scans.md)
@@ -541,9 +563,12 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The third routine rotation refused recent tickets](bugs/rotations-drop-valid-keys.md)
 - [The manual sent object ids and names through jq](bugs/rounded-object-ids.md)
 - [A route query that did not help was repeated without a backoff](bugs/route-queries-without-backoff.md)
+- [Running nodes followed a fork that had named their controller as lost](bugs/running-nodes-follow-a-recovered-fork.md)
 - [A page of totals ignored the size of its entries](bugs/scan-pages-ignore-locations.md)
 - [Scans omitted or repeated entries, and reported success](bugs/scans-hide-missed-entries.md)
 - [Open scans stalled the writes of all teams](bugs/scans-stall-writes.md)
+- [One team's seals blocked those of all others on a shard](bugs/seals-of-one-team-block-others.md)
+- [With two witnesses, the procedure cost intact shards their majority](bugs/second-witness-blocks-repairs.md)
 - [Send intervals outlasted an overload](bugs/send-intervals-outlast-overload.md)
 - [`status --wait` returned while a follower was far behind](bugs/settled-with-lagging-voter.md)
 - [Short scans made a healthy cluster not settled](bugs/short-scans-unsettle-cluster.md)
@@ -553,6 +578,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [With slow disks no split directory could be renamed](bugs/slow-disk-prepares.md)
 - [With syncs of 1.2 s, transactions and forwarding records never ended](bugs/slow-disk-repeats-resolves.md)
 - [An original export passed the check for forgotten deliveries](bugs/slow-export-imports-freed-data.md)
+- [`admin check` took minutes on a large cluster with the queue on](bugs/slow-location-search.md)
 - [A node's first start took minutes without fallocate](bugs/slow-reserve-without-fallocate.md)
 - [With slow syncs, a leader never handed over, and elections repeated](bugs/slow-syncs-block-leader-changes.md)
 - [A cluster with syncs of 300 ms never settled](bugs/slow-syncs-never-settle.md)
@@ -563,6 +589,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A snapshot of an earlier incarnation was loaded](bugs/snapshot-of-earlier-incarnation.md)
 - [Any path with a clone's staging prefix could exceed the limit](bugs/staging-prefix-exceeds-path-limit.md)
 - [A cached lookup was older than `max_staleness` allows](bugs/stale-cached-lookups.md)
+- [A node with a stale map adopted the map of a fork](bugs/stale-node-adopts-the-map-of-a-fork.md)
 - [A failed shard blocked a path that it had just given up](bugs/stale-route-of-a-failed-shard.md)
 - [One node's stale map hid a shard](bugs/stale-shard-count.md)
 - [Leaders resent 4 MiB at each heartbeat to a stalled follower](bugs/stalled-follower-resends.md)
