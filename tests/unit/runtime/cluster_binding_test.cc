@@ -137,6 +137,18 @@ TEST_P(ClusterBindingTest, RunningClientFollowsOnlyIfNoFormerNodeAnswers) {
   EXPECT_TRUE(CallWithRetries(client, seeds[0]));
 }
 
+TEST_P(ClusterBindingTest, RunningClientFollowsARepeatedRestoreButNeverReturns) {
+  const ClusterLabel repeated{kRestored.cluster_id + 100, 0, kOriginal.cluster_id};
+  TestNode& seed = StartMember(kOriginal);
+  TestClient& client = StartClientWithSeeds({seed.address});
+  for (const ClusterLabel& label : {kOriginal, kRestored, repeated}) {
+    SetLabel(seed, label);
+    ASSERT_TRUE(CallWithRetries(client, seed.address));
+  }
+  SetLabel(seed, kRestored);
+  ExpectRefusal(client, seed, 1s);
+}
+
 TEST_P(ClusterBindingTest, RunningClientFollowsNoMinorityOfItsSeeds) {
   const std::vector<Address> seeds{StartMember(kOriginal).address, StartMember(kOriginal).address};
   TestClient& client = StartClientWithSeeds(seeds);

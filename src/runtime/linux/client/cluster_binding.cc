@@ -208,6 +208,8 @@ void ClusterBinding::Choose(const ClusterLabel& label, std::vector<Address> resp
                        .responsive_seeds = std::move(responsive_seeds)};
   if (state_ == State::kConfirmed) {
     choice.change = ClusterChoice::Change::kSuccessor;
+    predecessor_ids_.insert(predecessor_ids_.end(),
+                            {label_.cluster_id, label_.restored_cluster_id});
   } else if (label_.cluster_id != ClusterLabel::kNoCluster &&
              label_.cluster_id != label.cluster_id) {
     choice.change = ClusterChoice::Change::kCorrection;
@@ -251,12 +253,23 @@ void ClusterBinding::OnOtherCluster(const ClusterLabel& node) {
     return;
   }
   if (state_ == State::kChosen) return StartChoice();
-  if (state_ != State::kConfirmed || node.restored_cluster_id != label_.cluster_id ||
-      is_process_bound || successor_survey_ || loop_.Now() < next_survey_time_) {
+  if (state_ != State::kConfirmed || !IsSuccessor(node) || is_process_bound || successor_survey_ ||
+      loop_.Now() < next_survey_time_) {
     return;
   }
   DelayNextSurvey();
   if (!std::exchange(has_reply_, false)) SurveySuccessor(node.cluster_id);
+}
+
+// An operator can discard a restored cluster, and restore the same backup again.
+bool ClusterBinding::IsSuccessor(const ClusterLabel& node) const {
+  const auto is_predecessor = [this](uint64_t cluster_id) {
+    return cluster_id != ClusterLabel::kNoCluster &&
+           (cluster_id == label_.restored_cluster_id ||
+            std::ranges::count(predecessor_ids_, cluster_id) > 0);
+  };
+  return node.restored_cluster_id == label_.cluster_id ||
+         (is_predecessor(node.restored_cluster_id) && !is_predecessor(node.cluster_id));
 }
 
 void ClusterBinding::SurveySuccessor(uint64_t successor_id) {

@@ -45,8 +45,8 @@ class SharedSurvey {
 //
 // A new transport takes the cluster that most of the answering seeds name. The choice is final once
 // a node has confirmed it. After that, it changes only to a cluster that most seeds name and that
-// has restored a backup of the present one, and only while no known node of the present one
-// answers. The incarnation only rises.
+// has restored a backup of the present one or of a predecessor, and only while no known node of the
+// present one answers. It never returns to a predecessor. The incarnation only rises.
 //
 // In a forked child, a new transport takes the cluster of a transport of the parent that has the
 // same seeds, unless most of all seeds name another.
@@ -123,12 +123,14 @@ class ClusterBinding final : private HostCache {
   void Confirm();
   void PublishLabel();
   uint64_t GetRequiredClusterId() const;
+  bool IsSuccessor(const ClusterLabel& node) const;
   void SurveySuccessor(uint64_t successor_id);
   void DelayNextSurvey();
 
   State state_ = State::kUnchosen;
-  bool has_reply_ = false;  // Since OnOtherCluster last looked.
-  ClusterLabel label_;      // Until the first choice, that of the host's cache.
+  bool has_reply_ = false;                 // Since OnOtherCluster last looked.
+  ClusterLabel label_;                     // Until the first choice, that of the host's cache.
+  std::vector<uint64_t> predecessor_ids_;  // The clusters that it has left, and their sources.
   ClusterLabel inherited_label_;
   bool is_inherited_label_final_ = false;
   std::atomic<uint64_t> confirmed_cluster_id_ = ClusterLabel::kNoCluster;
