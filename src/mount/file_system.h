@@ -54,7 +54,7 @@ struct WriteRequest {
   uint64_t offset = 0;
   std::string data;
   bool is_append = false;
-  bool may_continue = false;    // The kernel may have split the `write` after `data`.
+  bool may_continue = false;    // The range suggests that the kernel has split the `write`.
   bool is_mapped = false;       // The bytes are pages of any shared mapping of the node.
   bool is_synchronous = false;  // They must be durable, although no Flush may follow.
   ThreadId thread = 0;
@@ -149,11 +149,15 @@ class FileSystem {
                      std::function<void(std::string_view)> deliver);
   // A failure changes nothing, except that it discards an overwrite.
   Async<Status> Write(HandleId handle_id, WriteRequest request);
+  // Optional. The first precedes the requests of each `write`, and the second any other request
+  // that a thread cannot make inside `write`.
+  void BeginWriteCall(NodeId id, ThreadId thread);
+  void EndAppendCall(ThreadId thread);
   // Publishes the file's changes durably. After a failure they are lost, except changes in place
   // while OpenFile::HasDependentHandle. No `write` of the node may be in progress.
   Async<Status> Flush(HandleId handle_id, ThreadId thread = 0);
   // For each close of a descriptor. As Flush, but it leaves out an overwrite of another or a killed
-  // process, and another's partial append. It removes the `fcntl` locks of `lock_owner`.
+  // process, and an append that is in progress. It removes the `fcntl` locks of `lock_owner`.
   Async<Status> Close(HandleId handle_id, ThreadId thread = 0, uint64_t lock_owner = 0);
   Async<Status> Release(HandleId handle_id);
 
@@ -218,9 +222,10 @@ class FileSystem {
   void CheckAncestors(const NodePointer& directory, const Status& status);
 
   // metadata.cc. All but the last require the node's lock.
-  Async<Status> ChangeSize(NodePointer node, MetadataChange& change);
+  Async<Status> ChangeSize(NodePointer node, const MetadataChange& change);
   Async<Status> AdvanceChangeTime(NodePointer node);
-  Async<Status> UpdateMetadata(NodePointer node, const UpdateBuilder& build_update);
+  Async<Status> UpdateMetadata(NodePointer node, const UpdateBuilder& build_update,
+                               std::optional<uint64_t> required_size = std::nullopt);
   Async<Result<Entry>> ReadConflictingEntry(Target target, ConflictHistory& history);
 
   // names.cc
@@ -244,6 +249,7 @@ class FileSystem {
   void ReplaceDraft(OpenFile& file, Draft draft);
   bool AdoptUncertainUpdate(Node& node, const Entry& entry);
   bool AdoptEntry(Node& node, const Entry& entry);
+  void AdoptOtherVersion(Node& node, const Entry& entry);
   Async<Result<Revalidation>> Revalidate(NodePointer node);
   bool HasAppendsInOtherVersion(const Entry& entry, const NodePointer& current) const;
   Async<bool> PublishAppends(uint64_t entry_id, ThreadId thread);
@@ -251,15 +257,23 @@ class FileSystem {
   std::shared_ptr<Event> InvalidatePages(const Node& node, uint64_t offset = 0);
   Async<bool> WaitForInvalidations(NodeId id);  // Requires that the caller holds no lock.
 
-  // reads_and_writes.cc. All but the first require the node's lock.
+  // reads_and_writes.cc. ReloadDraft and the last three require the node's lock.
   Async<Status> ReadDraft(const OpenFile& file, uint64_t offset, size_t byte_count,
                           const std::function<void(std::string_view)>& deliver);
   Async<Status> ReloadDraft(NodePointer node, bool is_append);
-  Async<Result<uint64_t>> WriteDraft(Handle& handle, const WriteRequest& request);
+  Async<Status> WriteAndInvalidate(Handle& handle, const WriteRequest& request,
+                                   std::shared_ptr<AppendCall> call);
+  Async<Result<uint64_t>> WriteDraft(Handle& handle, const WriteRequest& request,
+                                     std::shared_ptr<AppendCall> call);
   Async<Status> ChangeDraft(Handle& handle, ChangeKind kind, std::optional<ThreadId> thread,
                             const DraftChange& change);
   Async<Status> Truncate(Handle& handle, uint64_t size, ChangeKind kind, ThreadId thread);
   Async<Status> BeginOverwrite(Handle& handle, ThreadId thread);
+
+  // append_calls.cc
+  std::shared_ptr<AppendCall> JoinAppendCall(const Handle& handle, const WriteRequest& request);
+  // Requires that the caller holds no lock. `caller` may be null.
+  Async<Status> DetectAppendEnd(NodePointer node, ThreadId thread, const Handle* caller);
 
   // publication.cc. All require the node's lock.
   Async<Status> Publish(NodePointer node,
@@ -280,7 +294,9 @@ class FileSystem {
   LockTable locks_;
   absl::node_hash_map<HandleId, Handle> handles_;
   HandleId last_handle_id_ = 0;
-  uint64_t last_rebase_sequence_ = 0;  // NodeTable's, at the last publication of a former version.
+  absl::flat_hash_map<ThreadId, std::weak_ptr<AppendCall>> append_calls_;  // Without the thread 0.
+  bool has_write_call_starts_ = false;  // BeginWriteCall has been called.
+  uint64_t last_rebase_sequence_ = 0;   // NodeTable's, at the last publication of a former version.
   absl::flat_hash_map<NodeId, std::vector<std::shared_ptr<Event>>> pending_invalidations_;
   // By Entry::id, the failures of publications after the last close. The next Flush returns one.
   absl::flat_hash_map<uint64_t, Status> unreported_errors_;

@@ -29,7 +29,19 @@ Async<Result<NodeInfo>> FileSystem::ChangeMetadata(NodeId id, MetadataChange cha
   const NodePointer node = nodes_.Get(id);
   NodeLock lock(loop_, node);
   co_await lock;
-  if (change.size) RIDGEWAY_CO_RETURN_IF_ERROR(co_await ChangeSize(node, change));
+  if (change.size && !change.attributes.empty()) {
+    // The kernel clears the set-ID bits. That comes first, since a truncation cannot be undone.
+    const UpdateBuilder build_update = [&](const Attributes&, UpdateOptions& update) {
+      update.attributes = change.attributes;
+      return Status();
+    };
+    RIDGEWAY_CO_RETURN_IF_ERROR(co_await UpdateMetadata(node, build_update));
+    change.attributes = {};
+  }
+  if (change.size) {
+    RIDGEWAY_CO_RETURN_IF_ERROR(co_await ChangeSize(node, change));
+    if (change.uses_current_time) change.mtime_ns.reset();
+  }
   // The time of unpublished changes is published with them. Refused ones may never be.
   const bool defers_time = change.mtime_ns && node->file && node->file->is_dirty;
   const bool stores_time = change.mtime_ns && (!defers_time || node->file->is_refused);
@@ -52,8 +64,8 @@ Async<Result<NodeInfo>> FileSystem::ChangeMetadata(NodeId id, MetadataChange cha
   co_return info;
 }
 
-// If the size stays the same, it only sets the time in `change`.
-Async<Status> FileSystem::ChangeSize(NodePointer node, MetadataChange& change) {
+// It also gives the file the current time.
+Async<Status> FileSystem::ChangeSize(NodePointer node, const MetadataChange& change) {
   const uint64_t size = *change.size;
   // A `truncate` has a lookup after the thread's `open`. Other threads share the id 0.
   const bool has_lookup = recent_lookups_.Take(change.thread, node->id) && change.thread != 0;
@@ -67,10 +79,29 @@ Async<Status> FileSystem::ChangeSize(NodePointer node, MetadataChange& change) {
   if (!change.handle || !handles_.at(*change.handle).mode.can_read) {
     std::ignore = co_await PublishOrDiscardOrphanedDraft(node);
   }
-  if (size == static_cast<uint64_t>(Describe(*node).attributes.st_size)) {
-    if (!change.mtime_ns) change.uses_current_time = true;
-    change.mtime_ns = change.mtime_ns.value_or(loop_.GetWallTimeNs());
-    co_return Status();
+  // The size may be that of a former version. Appends would follow that version's successor.
+  OpenFile* const file = node->file.get();
+  const bool is_dirty = file && file->is_dirty;
+  if (size == static_cast<uint64_t>(Describe(*node).attributes.st_size) &&
+      !(file && file->has_diverged) && !(is_dirty && file->change_kind == ChangeKind::kAppends)) {
+    const int64_t now_ns = loop_.GetWallTimeNs();
+    const UpdateBuilder build_update = [&](const Attributes&, UpdateOptions& update) {
+      update.mtime_ns = now_ns;
+      return Status();
+    };
+    Status status;
+    if (!is_dirty || file->is_refused) {
+      status = co_await UpdateMetadata(node, build_update,
+                                       is_dirty ? std::nullopt : std::optional(size));
+    }
+    if (status.ok() && is_dirty) {
+      file->mtime_ns = now_ns;
+      file->has_explicit_mtime = file->has_reported_mtime = false;
+    }
+    if (status.code() != ErrorCode::kVersionMismatch || change.handle || is_dirty ||
+        node->is_unlinked) {
+      co_return status;
+    }
   }
   if (change.handle) {
     co_return co_await Truncate(handles_.at(*change.handle), size, ChangeKind::kOther,
@@ -138,8 +169,10 @@ Async<Status> FileSystem::AdvanceChangeTime(NodePointer node) {
   co_return Status(ErrorCode::kUnavailable, status.message());
 }
 
-// Calls `build_update` again whenever the node's entry was out of date.
-Async<Status> FileSystem::UpdateMetadata(NodePointer node, const UpdateBuilder& build_update) {
+// Calls `build_update` again whenever the node's entry was out of date. Fails with version_mismatch
+// if another client has given the file a size other than `required_size`.
+Async<Status> FileSystem::UpdateMetadata(NodePointer node, const UpdateBuilder& build_update,
+                                         std::optional<uint64_t> required_size) {
   if (!node->parent && IsRootPath(options_.root_path)) {
     co_return Status(ErrorCode::kPermissionDenied, "the namespace's root has no attributes");
   }
@@ -176,9 +209,17 @@ Async<Status> FileSystem::UpdateMetadata(NodePointer node, const UpdateBuilder& 
                                            Describe(Node{.entry = *entry}).attributes))) {
       co_return MakeStaleError();
     }
+    if (!is_applied && required_size && entry->size != *required_size) {
+      nodes_.MarkStale(*node);
+      co_return MakeStaleError();
+    }
     base = std::move(*entry);
     // Metadata does not depend on the contents, so a node of a former version keeps its own.
-    if (!AdoptEntry(*node, base) && base.id == node->entry.id) nodes_.MarkStale(*node);
+    if (!AdoptEntry(*node, base) && base.id == node->entry.id) {
+      // But with a cached name, the kernel asks for no other node.
+      const bool is_cached = options_.file_ttl > 0s && !node->file && !base.is_symlink();
+      is_cached ? AdoptOtherVersion(*node, base) : nodes_.MarkStale(*node);
+    }
     if (is_applied) co_return Status();
   }
 }

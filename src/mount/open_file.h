@@ -50,13 +50,23 @@ struct Overwrite {
   }
 };
 
-// The last bytes of a draft, if they may be the first requests of a `write` that the kernel split.
+// One `write` with O_APPEND. The kernel can split it after any byte, and does not mark its last
+// request.
+struct AppendCall {
+  ThreadId thread = 0;
+  bool has_ended = false;
+  bool is_likely_split = false;  // By the range of its last request.
+  uint32_t request_count = 0;
+  uint32_t reply_count = 0;
+  TimePoint replied_at;
+};
+
+// The bytes of a draft's last change, if that is an append.
 struct PartialAppend {
   const Handle* handle = nullptr;
-  ThreadId thread = 0;
+  std::shared_ptr<AppendCall> call;
   uint64_t offset = 0;
   bool follows_changes = false;  // The draft has other unpublished changes.
-  TimePoint written_at;
 };
 
 enum class ChangeKind : uint8_t {

@@ -34,10 +34,8 @@ Async<Result<HandleId>> FileSystem::Open(NodeId id, OpenMode mode, ThreadId thre
       RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(node->parent, requested_at));
       RIDGEWAY_CO_RETURN_IF_ERROR(status);
     }
-    if (OpenFile* const file = node->file.get(); file && mode.can_write) {
-      if (file->has_diverged && !mode.is_append) co_return MakeStaleError();
-      // A child of the killed writer still has its descriptor.
-      if (file->overwrite && file->overwrite->IsAbandoned()) std::ignore = co_await Publish(node);
+    if (node->file && node->file->has_diverged && mode.can_write && !mode.is_append) {
+      co_return MakeStaleError();
     }
     handle_id = AddHandle(node, mode);
     handles_.at(handle_id).opening_thread = thread;
@@ -139,6 +137,7 @@ Async<Status> FileSystem::Close(HandleId handle_id, ThreadId thread, uint64_t lo
 // The kernel also closes the descriptors of a killed process, and those that a child has inherited.
 Async<Status> FileSystem::PublishAtClose(Handle& handle, ThreadId thread) {
   const NodePointer node = handle.node;
+  std::ignore = co_await DetectAppendEnd(node, thread, &handle);
   NodeLock lock(loop_, node);
   co_await lock;
   handle.opening_thread.reset();
@@ -152,18 +151,18 @@ Async<Status> FileSystem::PublishAtClose(Handle& handle, ThreadId thread) {
     const auto writer = file.overwrite->is_killed_by_process.find(caller.first);
     if (writer == file.overwrite->is_killed_by_process.end()) co_return Status();
     writer->second = caller.second;
+    // A child that has only inherited the descriptor can delay the Release for any time.
+    if (file.overwrite->IsAbandoned() && !node->is_unlinked) {
+      spdlog::warn("{} keeps its former contents, because its writer was killed",
+                   QuoteText(calls_.GetPath(Target(node))));
+      const Status error(ErrorCode::kIoError);
+      DiscardDraft(*node, error);
+      file.rename_error = Status();
+      co_return error;
+    }
     if (caller.second) co_return Status();
   }
-  const std::optional<PartialAppend>& partial = file.partial_append;
-  bool is_complete = !partial || (partial->handle == &handle && partial->thread == thread);
-  if (!is_complete && partial->handle == &handle) {
-    is_complete = co_await RunOnWorker([&] {
-      const pid_t process_id = host_.GetProcessId(partial->thread);
-      return process_id == 0 || process_id == host_.GetProcessId(thread);
-    });
-  }
-  const Status status = co_await Publish(
-      node, is_complete ? PartialAppendPolicy::kPublish : PartialAppendPolicy::kKeep, &handle);
+  const Status status = co_await Publish(node, PartialAppendPolicy::kKeep, &handle);
   // A mapping outlives the close of its descriptor, so its Release makes another attempt.
   if (file.is_dirty && !file.is_mapped) file.close_error = status;
   co_return status;
@@ -186,9 +185,8 @@ Async<Status> FileSystem::Release(HandleId handle_id) {
     if (ends_draft) DiscardDraft(*node, std::exchange(file.close_error, Status()));
   } else if (ends_draft || (handle.has_changes && (is_last_writer || !file.overwrite))) {
     // A shared mapping can write after the last close.
-    const bool is_abandoned = file.overwrite && file.overwrite->IsAbandoned();
     status = co_await Publish(node, PartialAppendPolicy::kKeep, &handle);
-    if (!status.ok() && !file.is_dirty && !is_abandoned) RecordUnreportedError(*node, status);
+    if (!status.ok() && !file.is_dirty) RecordUnreportedError(*node, status);
   }
   // The remaining handles publish a refused draft, and get the error if it is discarded.
   if (handle.has_changes && file.is_dirty && !(status.ok() && file.close_error.ok())) {

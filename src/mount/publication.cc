@@ -56,6 +56,7 @@ struct FileSystem::Publication {
 
   std::optional<Draft> remainder;         // A partial append, which stays unpublished.
   std::optional<Draft> tail;              // The appended bytes of a rebased draft, committed once.
+  std::optional<Draft> rebased_draft;     // Of the last attempt. It keeps its object's `flock`.
   uint64_t size = 0;                      // Of the file, in the last attempt.
   std::vector<Location> draft_locations;  // Of `draft`, if it was committed.
   std::vector<PendingObject> unused_objects;                 // No file has them, or ever will.
@@ -83,15 +84,11 @@ Async<Status> FileSystem::Publish(NodePointer node, PartialAppendPolicy policy,
                                   const Handle* caller) {
   OpenFile& file = *node->file;
   if (!file.is_dirty || node->is_unlinked) co_return Status();
-  if (file.overwrite && file.overwrite->IsAbandoned()) {
-    spdlog::warn("{} keeps its former contents, because its writer was killed",
-                 QuoteText(calls_.GetPath(Target(node))));
-    const Status error(ErrorCode::kIoError);
-    DiscardDraft(*node, error);
-    co_return error;
-  }
   // Another client's append could otherwise come between the parts of one `write`.
-  if (policy == PartialAppendPolicy::kPublish) file.partial_append.reset();
+  if (file.partial_append &&
+      (policy == PartialAppendPolicy::kPublish || file.partial_append->call->has_ended)) {
+    file.partial_append.reset();
+  }
   if (file.partial_append && !file.partial_append->follows_changes) co_return Status();
 
   auto publication = std::make_unique<Publication>(
@@ -190,10 +187,10 @@ Async<Result<Entry>> FileSystem::PublishDraft(NodePointer node, Publication& pub
         if (!status.ok()) co_return Status(ErrorCode::kOutcomeUnknown, status.message());
       }
       if (updated.code() != ErrorCode::kVersionMismatch) co_return updated;
-    } else if (!publication.tail) {
+    } else if (!publication.tail && committed.code() != ErrorCode::kIoError) {
       co_return committed.status();
     }
-    // A merge also fails if the objects of `base` have been replaced and freed.
+    // A commit also fails if the objects of `base` have been replaced and freed.
     Result<Entry> entry = co_await ReadConflictingEntry(Target(node), history);
     if (!entry.ok()) co_return entry;
     if (entry->id != base.id) co_return MakeStaleError();
@@ -223,7 +220,7 @@ Result<Draft::Committed> FileSystem::CommitAttempt(Publication& publication,
     return committed;
   }
   if (publication.change_kind == ChangeKind::kTruncation) {
-    Draft draft(CreateContents(base));
+    Draft& draft = publication.rebased_draft.emplace(CreateContents(base));
     RIDGEWAY_RETURN_IF_ERROR(draft.Truncate(publication.draft.size()));
     return publication.Commit(draft);
   }
@@ -233,8 +230,8 @@ Result<Draft::Committed> FileSystem::CommitAttempt(Publication& publication,
     RIDGEWAY_RETURN_IF_ERROR(publication.Commit(tail).status());
     publication.tail = std::move(tail);
   }
-  Draft draft = publication.tail->PrependBase(CreateContents(base));
-  return publication.Commit(draft);
+  publication.rebased_draft = publication.tail->PrependBase(CreateContents(base));
+  return publication.Commit(*publication.rebased_draft);
 }
 
 // Gives the node the draft that follows a publication. A failure loses only the partial append.

@@ -60,9 +60,22 @@ Async<Status> FileSystem::Read(HandleId handle_id, uint64_t offset, size_t byte_
 
 Async<Status> FileSystem::Write(HandleId handle_id, WriteRequest request) {
   Handle& handle = handles_.at(handle_id);
+  const std::shared_ptr<AppendCall> call =
+      request.is_append ? JoinAppendCall(handle, request) : nullptr;
+  const Status status = co_await WriteAndInvalidate(handle, request, call);
+  if (call) {
+    ++call->reply_count;
+    call->replied_at = loop_.Now();
+    call->has_ended |= !status.ok();
+  }
+  co_return status;
+}
+
+Async<Status> FileSystem::WriteAndInvalidate(Handle& handle, const WriteRequest& request,
+                                             std::shared_ptr<AppendCall> call) {
   OpenFile& file = *handle.node->file;
   file.is_mapped |= request.is_mapped;
-  const Result<uint64_t> offset = co_await WriteDraft(handle, request);
+  const Result<uint64_t> offset = co_await WriteDraft(handle, request, std::move(call));
   // An invalidation would revert memory that processes have already used, such as SQLite's index.
   if (request.is_mapped && handle.error.ok() && offset.code() != ErrorCode::kVersionMismatch) {
     SetBlocksStored(file, request, offset.ok());
@@ -77,7 +90,8 @@ Async<Status> FileSystem::Write(HandleId handle_id, WriteRequest request) {
 }
 
 // Returns the offset of the bytes.
-Async<Result<uint64_t>> FileSystem::WriteDraft(Handle& handle, const WriteRequest& request) {
+Async<Result<uint64_t>> FileSystem::WriteDraft(Handle& handle, const WriteRequest& request,
+                                               std::shared_ptr<AppendCall> call) {
   const NodePointer node = handle.node;
   NodeLock lock(loop_, node);
   co_await lock;
@@ -112,11 +126,10 @@ Async<Result<uint64_t>> FileSystem::WriteDraft(Handle& handle, const WriteReques
   } else if (is_append) {
     if (joins_draft) file.overwrite.reset();  // To discard it would now lose a logger's lines.
     node->has_stale_size = request.offset != former_size;
-    if (!partial || partial->handle != &handle || partial->thread != request.thread) {
-      partial = PartialAppend{&handle, request.thread, former_size, was_dirty};
+    if (!partial || partial->call != call) {
+      partial = PartialAppend{&handle, std::move(call), former_size, was_dirty};
     }
-    partial->written_at = loop_.Now();
-    if (request.may_continue) file.partial_append = partial;
+    file.partial_append = partial;
   }
   // The kernel waits for a write that extends the file, and then sends its own request to sync.
   if (request.is_synchronous && file.draft.size() == former_size) {

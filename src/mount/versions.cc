@@ -8,9 +8,6 @@
 namespace ridgeway::mount {
 namespace {
 
-// The kernel sends the next request of a split `write` at once.
-constexpr Duration kMaxWriteRequestGap = 2s;
-
 bool HasUnpublishedAppends(const Node& node) {
   return node.file && node.file->is_dirty && node.file->change_kind == ChangeKind::kAppends;
 }
@@ -66,6 +63,13 @@ bool FileSystem::AdoptEntry(Node& node, const Entry& entry) {
   return true;
 }
 
+void FileSystem::AdoptOtherVersion(Node& node, const Entry& entry) {
+  RIDGEWAY_CHECK(!node.file);
+  nodes_.SetEntry(node, entry);
+  node.has_stale_size = true;
+  InvalidatePages(node);
+}
+
 // For a call that no lookup preceded. The kernel then cannot take another inode, so a node that is
 // not open becomes the current version. kRefreshed means that the kernel's size or permissions were
 // out of date.
@@ -82,11 +86,7 @@ Async<Result<FileSystem::Revalidation>> FileSystem::Revalidate(NodePointer node)
     const bool has_same_permissions = HasSamePermissions(former, Describe(*node).attributes);
     co_return has_same_permissions ? Revalidation::kStale : Revalidation::kRefreshed;
   }
-  if (!has_same_bytes) {
-    nodes_.SetEntry(*node, std::move(*entry));
-    node->has_stale_size = true;
-    InvalidatePages(*node);
-  }
+  if (!has_same_bytes) AdoptOtherVersion(*node, *entry);
   node->refreshed_at = requested_at;
   nodes_.MarkCurrent(node);
   const bool is_unchanged =
@@ -113,16 +113,11 @@ Async<bool> FileSystem::PublishAppends(uint64_t entry_id, ThreadId thread) {
   for (const NodePointer& node : versions) {
     if (!HasUnpublishedAppends(*node)) continue;
     has_appends = true;
+    std::ignore = co_await DetectAppendEnd(node, thread, nullptr);
     NodeLock lock(loop_, node);
     co_await lock;
     if (!HasUnpublishedAppends(*node)) continue;
-    const std::optional<PartialAppend>& partial = node->file->partial_append;
-    const bool is_complete =
-        partial &&
-        ((thread != 0 && partial->thread == thread) ||
-         (loop_.Now() - partial->written_at > kMaxWriteRequestGap && node->lock_waiters.empty()));
-    std::ignore = co_await Publish(
-        node, is_complete ? PartialAppendPolicy::kPublish : PartialAppendPolicy::kKeep);
+    std::ignore = co_await Publish(node, PartialAppendPolicy::kKeep);
   }
   co_return has_appends;
 }

@@ -3,10 +3,12 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
+#include <mntent.h>
 #include <sodium.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <atomic>
 #include <mutex>
 
@@ -36,6 +38,28 @@ std::string FormatPath(const std::string& path_template, const Location& locatio
   return fmt::format(fmt::runtime(path_template), fmt::arg("server", location.server),
                      fmt::arg("object", location.object),
                      fmt::arg("group", location.object % kGroupCount));
+}
+
+// Fails if /etc/fstab puts `directory` on a file system that is not mounted.
+Status CheckMounted(const std::string& directory) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(_PATH_MNTTAB, "re"), endmntent);
+  mntent entry{};
+  std::array<char, 1 << 14> buffer{};
+  while (table && getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
+    const Result<std::string> mount_point = NormalizePath(entry.mnt_dir);
+    if (entry.mnt_dir[0] != '/' || !mount_point.ok() || IsRootPath(*mount_point) ||
+        !HasPathPrefix(directory, *mount_point)) {
+      continue;
+    }
+    struct statx attributes {};
+    if (statx(AT_FDCWD, entry.mnt_dir, 0, 0, &attributes) != 0 ||
+        (attributes.stx_attributes_mask & ~attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT)) {
+      return Status(ErrorCode::kIoError,
+                    fmt::format("cannot create {}, because {} of /etc/fstab is not mounted",
+                                QuoteText(directory), QuoteText(*mount_point)));
+    }
+  }
+  return {};
 }
 
 // Implements the methods of Object in `Interface`.
@@ -78,8 +102,10 @@ class LocalFile : public Interface {
 
 class DirectoryStore final : public ObjectStore {
  public:
-  DirectoryStore(std::string path_template, std::string base_directory, uint32_t server)
+  DirectoryStore(std::string path_template, std::string root_directory, std::string base_directory,
+                 uint32_t server)
       : path_template_(std::move(path_template)),
+        root_directory_(std::move(root_directory)),
         base_directory_(std::move(base_directory)),
         server_(server) {}
 
@@ -91,6 +117,7 @@ class DirectoryStore final : public ObjectStore {
   }
 
   Result<std::shared_ptr<StagedObject>> CreateObject() override;
+  void RequireExistence() override { must_exist_ = true; }
 
   Status ConfirmObject(const PendingObject& object) override {
     const std::string path = GetEntryPath(object);
@@ -136,9 +163,11 @@ class DirectoryStore final : public ObjectStore {
   Status SyncAncestors(const std::string& directory);
 
   const std::string path_template_;
+  const std::string root_directory_;  // Of all servers.
   const std::string base_directory_;
   const uint32_t server_;
   const bool can_link_descriptors_ = access("/proc/self/fd", F_OK) == 0;
+  std::atomic<bool> must_exist_ = access(root_directory_.c_str(), F_OK) == 0;
   std::mutex mutex_;
   // The ancestors of any other directory may be unsynced, if another writer has just created it.
   absl::flat_hash_set<std::string> durable_directories_;
@@ -178,6 +207,7 @@ class StagedFile final : public LocalFile<StagedObject> {
 
   Result<PendingObject> Commit(uint64_t cluster_id) override {
     RIDGEWAY_CHECK(!is_committed_);
+    RIDGEWAY_RETURN_IF_ERROR(Read(0, {}));  // A second sync would not report the lost bytes.
     // The slow part of the sync comes first, since a staged object is easier to free.
     constexpr unsigned kFlags =
         SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
@@ -212,6 +242,7 @@ Result<std::shared_ptr<StagedObject>> DirectoryStore::CreateObject() {
   std::string path = fmt::format("{}/.staging/{}", base_directory_, location.object);
   const std::string directory(GetParentPath(path));
   RIDGEWAY_RETURN_IF_ERROR(CreateDirectory(directory));
+  must_exist_ = true;
   // The kernel frees a file without a name when the process dies. NFS, for one, has no such files.
   Descriptor file(
       can_link_descriptors_ ? open(directory.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, 0666) : -1);
@@ -250,6 +281,13 @@ Status DirectoryStore::MoveObject(int file, const std::string& staging_path, boo
 
 Status DirectoryStore::CreateDirectory(const std::string& directory) {
   if (IsRootPath(directory) || access(directory.c_str(), F_OK) == 0) return {};
+  if (must_exist_ && directory == root_directory_ && access(directory.c_str(), F_OK) != 0) {
+    return Status(ErrorCode::kIoError,
+                  fmt::format("the object store {} is missing, although files have objects; mount "
+                              "its file system, or create the directory",
+                              QuoteText(directory)));
+  }
+  if (HasPathPrefix(base_directory_, directory)) RIDGEWAY_RETURN_IF_ERROR(CheckMounted(directory));
   RIDGEWAY_RETURN_IF_ERROR(CreateDirectory(std::string(GetParentPath(directory))));
   {
     const std::lock_guard lock(mutex_);
@@ -293,8 +331,10 @@ Result<std::unique_ptr<ObjectStore>> OpenDirectoryStore(const std::string& path_
     FormatPath(format, {});
     const size_t field_offset = std::min(format.find("{object"), format.find("{group"));
     const std::string base_format(GetParentPath(format.substr(0, field_offset)));
-    return {std::make_unique<DirectoryStore>(format, FormatPath(base_format, {.server = server}),
-                                             server)};
+    const std::string root_format(
+        GetParentPath(format.substr(0, std::min(field_offset, format.find("{server")))));
+    return {std::make_unique<DirectoryStore>(format, FormatPath(root_format, {}),
+                                             FormatPath(base_format, {.server = server}), server)};
   } catch (const fmt::format_error& error) {
     return MakeArgumentError(
         "the object store's template {} is invalid: {}; its fields are server, object and group",

@@ -34,6 +34,11 @@ Status CopyRange(ByteSource& source, uint64_t start, uint64_t end, StagedObject&
   return destination.Resize(destination_offset + end - start);
 }
 
+Result<std::shared_ptr<StagedObject>> CreateObject(const Contents& base) {
+  if (!base.locations().empty()) base.store().RequireExistence();
+  return base.store().CreateObject();
+}
+
 }  // namespace
 
 size_t CountKeptParts(std::span<const uint64_t> part_sizes) {
@@ -118,7 +123,7 @@ Status Draft::AppendTail(Draft& source, uint64_t start) {
 
 Status Draft::StageEmptyTail() {
   if (staged_) return {};
-  RIDGEWAY_ASSIGN_OR_RETURN(staged, base_->store().CreateObject());
+  RIDGEWAY_ASSIGN_OR_RETURN(staged, CreateObject(*base_));
   staged_ = std::move(staged);
   return {};
 }
@@ -204,7 +209,7 @@ Status Draft::StageFrom(uint64_t offset, uint64_t end) {
 
 Status Draft::Restage(std::span<const uint64_t> kept_sizes, uint64_t end) {
   const uint64_t start = std::reduce(kept_sizes.begin(), kept_sizes.end());
-  RIDGEWAY_ASSIGN_OR_RETURN(staged, base_->store().CreateObject());
+  RIDGEWAY_ASSIGN_OR_RETURN(staged, CreateObject(*base_));
   RIDGEWAY_RETURN_IF_ERROR(CopyRange(*this, start, end, *staged, 0));
   staged_ = std::move(staged);
   committed_object_.reset();

@@ -5,7 +5,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <string>
 #include <vector>
@@ -54,6 +57,13 @@ pid_t ReadProcessIdField(pid_t thread_id, std::string_view name) {
   return absl::SimpleAtoi(field, &process_id) ? process_id : 0;
 }
 
+// The link `cwd` requires the same right as `wchan`, which does not report a refusal.
+bool CanReadWaitFunctions(pid_t thread_id) {
+  char first_byte = 0;
+  return access("/proc/self/wchan", F_OK) == 0 &&
+         readlink(fmt::format("/proc/{}/cwd", thread_id).c_str(), &first_byte, 1) == 1;
+}
+
 }  // namespace
 
 pid_t GetProcessId(pid_t thread_id) { return ReadProcessIdField(thread_id, "Tgid"); }
@@ -83,6 +93,33 @@ bool IsKilled(pid_t thread_id) {
   }
   // This is the process's exit code. That of a thread of io_uring is always 0.
   return HasExitSignal(ReadProcessFile(thread_id, "stat"));
+}
+
+// The file `syscall` would be exact, but like `stat` it waits for an execve.
+ThreadActivity GetActivity(pid_t thread_id) {
+  using enum ThreadActivity::State;
+  if (thread_id == 0) return {};
+  // The function in which the thread sleeps, or "0" if it is runnable or the mount may not know.
+  const std::string function = ReadProcessFile(thread_id, "wchan");
+  const std::string status = ReadProcessFile(thread_id, "status");
+  if (status.empty()) return {kill(thread_id, 0) != 0 && errno == ESRCH ? kOutsideWrite : kUnknown};
+  const std::string_view state = FindStatusField(status, "State");
+  if (state.starts_with("\tZ") || function == "kernel_clone") return {kOutsideWrite};
+  if (state.starts_with("\tT") || state.starts_with("\tt")) return {kOutsideWrite};
+  const bool has_function = function.size() > 1;
+  if (!has_function && !state.starts_with("\tR") && !CanReadWaitFunctions(thread_id)) return {};
+  // Inside `write`, only a FUSE request or a user's fault handler causes an interruptible sleep.
+  static constexpr std::array<std::string_view, 3> kWriteWaits = {"fuse", "request_wait", "fault"};
+  if (has_function && state.starts_with("\tS") &&
+      std::ranges::none_of(kWriteWaits,
+                           [&](auto name) { return function.find(name) != function.npos; }) &&
+      ReadProcessFile(thread_id, "wchan") == function) {
+    return {kOutsideWrite};
+  }
+  const std::string times = ReadProcessFile(thread_id, "schedstat");
+  int64_t cpu_time_ns = 0;
+  if (!absl::SimpleAtoi(times.substr(0, times.find(' ')), &cpu_time_ns)) return {};
+  return {kPossiblyInWrite, Duration(cpu_time_ns)};
 }
 
 }  // namespace ridgeway::mount

@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include "mount/host.h"
+
 namespace ridgeway::mount {
 
 // These return 0 if the thread is unknown.
@@ -14,5 +16,7 @@ bool HasFatalSignal(pid_t thread_id);
 // True if the thread `thread_id` is exiting because of a signal. False if that is unknown, as for a
 // thread of another PID namespace.
 bool IsKilled(pid_t thread_id);
+
+ThreadActivity GetActivity(pid_t thread_id);
 
 }  // namespace ridgeway::mount

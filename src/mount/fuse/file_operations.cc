@@ -95,7 +95,8 @@ void Read(fuse_req_t request, fuse_ino_t, size_t byte_count, off_t offset, fuse_
       });
 }
 
-// The kernel ends a request when it is full, and after a first page that it has not cached.
+// The kernel ends a request when it is full, and after a first page that it has not cached. It also
+// does so at a page fault in the caller's buffer, which the range does not show.
 bool MayContinue(uint64_t offset, size_t size) {
   static const uint64_t page_bytes = sysconf(_SC_PAGESIZE);
   return size >= kMinFullRequestBytes ||

@@ -142,6 +142,10 @@ std::optional<std::string> ParseAttributeName(fuse_req_t request, std::string_vi
 }
 
 void GetAttribute(fuse_req_t request, fuse_ino_t id, const char* name, size_t capacity) {
+  // Linux asks this at the start of each `write`, to see whether it must drop capabilities.
+  if (capacity == 0 && std::string_view(name) == "security.capability") {
+    GetFileSystem(request).BeginWriteCall(id, GetThread(request));
+  }
   const std::optional<std::string> key = ParseAttributeName(request, name);
   if (!key) return;
   const UserAttributes attributes = GetFileSystem(request).GetUserAttributes(id);

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
@@ -90,6 +91,7 @@ class Session final : public Host, private LinuxEventLoop::Watcher {
   pid_t GetProcessId(ThreadId thread) override { return mount::GetProcessId(thread); }
   pid_t GetParentProcessId(pid_t id) override { return mount::GetParentProcessId(id); }
   bool IsKilled(ThreadId thread) override { return mount::IsKilled(thread); }
+  ThreadActivity GetActivity(ThreadId thread) override { return mount::GetActivity(thread); }
 
   void EvictNode(const Node& node) override {
     if (notifier_) notifier_->EvictNode(node, context_.protocol_minor_version);
@@ -169,6 +171,11 @@ void Session::OnReady(uint32_t) {
       if (result < 0 && errno != ECONNABORTED) status_ = MakeSystemError("read", "/dev/fuse");
       is_connected_ = false;
       return Stop();
+    }
+    // Of all requests, only these can come from a thread that is in the middle of a `write`.
+    const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
+    if (header.opcode != FUSE_WRITE && header.opcode != FUSE_READ) {
+      file_system_.EndAppendCall(static_cast<ThreadId>(header.pid));
     }
     fuse_session_process_buf(session_, &buffer_);
   }

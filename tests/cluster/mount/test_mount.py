@@ -538,3 +538,20 @@ grep -c "$PWD/point" /proc/self/mounts
 umount point
 """) == "1\n"
     assert client.lookup(f"{directory}/file").size == 5
+
+
+@pytest.mark.skipif(not os.path.exists("/etc/fstab"), reason="needs /etc/fstab")
+@pytest.mark.parametrize("store", ["nfs", "nfs/objects"])
+def test_store_below_an_unmounted_file_system_takes_no_write(cluster, directory, tmp_path, store):
+    assert run_in_namespaces(cluster, tmp_path, f"""
+mkdir nfs point
+echo "none $PWD/nfs/ tmpfs defaults 0 0" > fstab
+mount --bind fstab /etc/fstab
+ridgeway mount point --root {directory} --object-store {store}
+echo lost > point/file || echo refused
+ls -A nfs
+mount -t tmpfs none nfs
+echo stored > point/file
+cat point/file
+umount point
+""") == "refused\nstored\n"

@@ -157,3 +157,28 @@ def test_other_writes_outlive_their_process(mount, other_mount, former, mode, st
     (mount / "file").write_bytes(former)
     run_writer(mount / "file", mode, statement)
     assert (other_mount / "file").read_bytes() == expected
+
+
+def test_killed_overwrite_ends_before_the_exit_of_a_child(mount):
+    (mount / "file").write_bytes(b"former")
+    read_end, write_end = os.pipe()
+    with open(read_end) as reader, open(write_end, "w"):
+        assert subprocess.run([sys.executable, "-c", f"""
+import os
+file = open({str(mount / "file")!r}, "wb", 0)
+file.write(b"new")
+os.kill(os.getpid(), 9) if os.fork() else os.read(0, 1)"""], stdin=reader).returncode < 0
+        assert (mount / "file").read_bytes() == b"former"
+        os.rename(mount / "file", mount / "previous")
+
+
+def test_appender_follows_two_repairs(mount, other_mount, client, directory, tmp_path):
+    locations = store_objects(tmp_path, *[b"data"] * 3)
+    client.create(f"{directory}/file", size=4, locations=locations[:1])
+    with open(mount / "file", "ab", 0) as file:
+        file.write(b" and more")
+        client.update(f"{directory}/file", locations=locations[1:2])
+        os.stat(mount / "file")
+        client.update(f"{directory}/file", locations=locations[2:])
+        delete_objects(tmp_path, locations[:2])
+    assert (other_mount / "file").read_bytes() == b"data and more"

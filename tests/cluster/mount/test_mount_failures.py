@@ -454,3 +454,45 @@ def test_append_with_the_layout_copies_adds_only_its_bytes(create_mount, tmp_pat
     (mount / "log").write_bytes(bytes(100_000))
     append_bytes(mount / "log", b"line")
     assert sum(path.stat().st_size for path in list_objects(tmp_path)) == 100_004
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_failed_ftruncate_of_a_set_user_id_file_changes_nothing(create_mount, client, directory):
+    path = create_mount("--allow-other") / "program"
+    path.write_bytes(b"contents")
+    os.chown(path, 65534, 65534)
+    path.chmod(0o4755)
+    with open(path, "r+b", 0) as file, refuse_commits(client, directory):
+        result = subprocess.run(
+            [sys.executable, "-c", "import os; os.setuid(65534); os.ftruncate(0, 2)"], stdin=file,
+            capture_output=True, text=True)
+    assert "Read-only file system" in result.stderr
+    assert path.read_bytes() == b"contents"
+
+
+def test_write_to_a_stored_file_creates_no_store(create_mount, mount, tmp_path):
+    (mount / "file").write_bytes(b"former")
+    late_mount = create_mount(store=tmp_path / "nfs/objects")
+    for name in ("file", "new"):
+        with expect_errno(errno.EIO):
+            (late_mount / name).write_bytes(b"lost")
+    assert not (tmp_path / "nfs").exists()
+    (tmp_path / "nfs").symlink_to(tmp_path)
+    append_bytes(late_mount / "file", b" and new")
+    assert (mount / "file").read_bytes() == b"former and new"
+
+
+def test_store_that_has_vanished_is_not_created_again(mount, tmp_path):
+    (mount / "first").write_bytes(b"data")
+    os.rename(tmp_path / "objects", tmp_path / "unmounted")
+    with expect_errno(errno.EIO):
+        (mount / "second").write_bytes(b"lost")
+    assert not (tmp_path / "objects").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like the first use of a store")
+def test_new_file_creates_no_second_store(create_mount, mount, tmp_path):
+    (mount / "file").write_bytes(b"former")
+    with suppress(OSError):
+        (create_mount(store=tmp_path / "nfs/objects") / "new").write_bytes(b"lost")
+    assert not (tmp_path / "nfs").exists()

@@ -346,3 +346,33 @@ def test_access_reports_a_seal(mount, client, directory):
     client.mkdir(f"{directory}/sealed")
     client.seal_tree(f"{directory}/sealed")
     assert not os.access(mount / "sealed", os.W_OK)
+
+
+@pytest.mark.parametrize("own_bytes", [b"", b"own"])
+def test_ftruncate_to_the_size_of_a_former_version_fails(mount, other_mount, own_bytes):
+    (mount / "log").write_bytes(b"head")
+    with expect_errno(errno.ESTALE), open(mount / "log", "ab", 0) as file:
+        file.write(own_bytes)
+        append_bytes(other_mount / "log", b" rows")
+        file.truncate(4 + len(own_bytes))
+    assert (other_mount / "log").read_bytes() == b"head rows"
+
+
+@pytest.mark.parametrize("data", [b"", b"head"])
+def test_truncate_to_the_cached_size_takes_effect(create_mount, other_mount, data):
+    path = create_mount("--file-ttl", 600) / "log"
+    (other_mount / "log").write_bytes(data)
+    assert path.stat().st_size == len(data)
+    append_bytes(other_mount / "log", b" rows")
+    os.truncate(path, len(data))
+    assert (other_mount / "log").read_bytes() == path.read_bytes() == data
+
+
+def test_cached_file_shows_its_own_chmod_after_another_hosts_write(create_mount, other_mount):
+    path = create_mount("--file-ttl", 600) / "file"
+    (other_mount / "file").write_bytes(b"first")
+    assert path.read_bytes() == b"first"
+    (other_mount / "file").write_bytes(b"second")
+    path.chmod(0o600)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+    assert path.read_bytes() == b"second"

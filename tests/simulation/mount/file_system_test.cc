@@ -360,6 +360,29 @@ TEST(FileSystemTest, CloseLeavesOutTheFirstPartOfAnotherProcessesAppend) {
   }
 }
 
+TEST(FileSystemTest, RebasedPublicationLocksItsObjectUntilTheUpdate) {
+  Scenario scenario;
+  scenario.Create("/log");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store);
+  SimulatedMount other(scenario, store);
+  ASSERT_TRUE(other.Run(other.Append("log", "abc")).ok());
+  const NodeId id = mount.Find(kRootNodeId, "log");
+  ASSERT_TRUE(other.Run(other.Append("log", "def")).ok());
+  ASSERT_TRUE(mount.Run(mount->ChangeMetadata(id, {.size = 4})).ok());
+  EXPECT_EQ(other.ReadFile(kRootNodeId, "log"), "abcd");
+  EXPECT_EQ(store.unlocked_confirmation_count, 0u);
+
+  const HandleId handle = mount.OpenFile("log", kAppendOnly);
+  for (uint64_t offset = 4; offset < 64; ++offset) {  // This includes a merge.
+    ASSERT_TRUE(mount.Run(mount->Write(handle, {offset, "x", true})).ok());
+    if (offset == 4) ASSERT_TRUE(other.Run(other.Append("log", "-")).ok());
+    ASSERT_TRUE(mount.Run(mount->Flush(handle)).ok());
+  }
+  EXPECT_EQ(other.ReadFile(kRootNodeId, "log"), "abcd-" + std::string(60, 'x'));
+  EXPECT_EQ(store.unlocked_confirmation_count, 0u);
+}
+
 // Short timeouts give many unknown outcomes, after which the mount must keep its object.
 TEST(FileSystemTest, AppendsOfThreeHostsAppearOnceUnderFaults) {
   int timeout_count = 0;

@@ -22,6 +22,7 @@ class MemoryStore final : public ObjectStore {
     return {std::make_shared<MemoryObject>(*this, "")};
   }
   Status ConfirmObject(const PendingObject& object) override {
+    unlocked_confirmation_count += !locked_objects.contains(object.location.object);
     if (staging_entries.erase(object.location.object) > 0) return {};
     return Status(ErrorCode::kIoError, "missing staging entry");
   }
@@ -34,6 +35,8 @@ class MemoryStore final : public ObjectStore {
 
   std::map<uint64_t, std::string> objects;
   std::set<uint64_t> staging_entries;
+  std::set<uint64_t> locked_objects;  // Their StagedObject exists.
+  uint64_t unlocked_confirmation_count = 0;
   uint64_t written_bytes = 0;
   uint64_t opened_count = 0;
   bool is_full = false;  // A write then stores half of its bytes, and fails.
@@ -42,6 +45,9 @@ class MemoryStore final : public ObjectStore {
   class MemoryObject final : public StagedObject {
    public:
     MemoryObject(MemoryStore& store, std::string bytes) : store_(store), bytes_(std::move(bytes)) {}
+    ~MemoryObject() override {
+      if (committed_id_ != 0) store_.locked_objects.erase(committed_id_);
+    }
 
     Status Read(uint64_t offset, std::span<char> buffer) override {
       if (offset + buffer.size() > bytes_.size())
@@ -67,12 +73,14 @@ class MemoryStore final : public ObjectStore {
     Result<PendingObject> Commit(uint64_t cluster_id) override {
       store_.objects[++store_.last_id_] = bytes_;
       store_.staging_entries.insert(store_.last_id_);
+      store_.locked_objects.insert(committed_id_ = store_.last_id_);
       return PendingObject{{0, store_.last_id_}, cluster_id};
     }
 
    private:
     MemoryStore& store_;
     std::string bytes_;
+    uint64_t committed_id_ = 0;
   };
 
   uint64_t last_id_ = 0;

@@ -54,6 +54,7 @@ class SimulatedMount final : public Host {
   pid_t GetProcessId(ThreadId thread) override { return thread; }
   pid_t GetParentProcessId(pid_t) override { return 0; }
   bool IsKilled(ThreadId) override { return false; }
+  ThreadActivity GetActivity(ThreadId) override { return {}; }
   void EvictNode(const Node& node) override { evicted.push_back(node.name); }
 
   // Starts `operation` after a random delay of up to `max_delay`.
