@@ -18,6 +18,10 @@ constexpr Duration kRequestTimeout = 1500ms;
 constexpr Duration kMinRequestInterval = 10ms;
 constexpr Duration kRequestIntervalPerShard = 50us;
 constexpr Duration kRetryInterval = 20ms;
+// Calls within this interval share a survey, which costs one request for each shard.
+constexpr Duration kMinSurveyInterval = 100ms;
+// After this time without a reply, a shard that has answered before no longer delays a batch.
+constexpr Duration kSurveyReplyTimeout = 250ms;
 
 }  // namespace
 
@@ -29,9 +33,19 @@ void ChangeReader::ReadChanges(ReadChangesOptions options, ResultCallback<Change
     call_->has_started = true;
     if (call_->options.timeout == 0ns) return StartFinishing();
     timer_.Start(call_->options.timeout, [this] { StartFinishing(); });
+    if (core_.loop().Now() >= next_survey_time_) StartSurvey();
     for (const auto& [shard, source] : sources_) ScheduleRequest(shard);
     Advance();
   });
+}
+
+// Replaces only long polls, so that a request to a silent replica still reaches its timeout.
+void ChangeReader::StartSurvey() {
+  next_survey_time_ = core_.loop().Now() + kMinSurveyInterval;
+  for (auto& [shard, source] : sources_) {
+    source.surveyed_end.reset();
+    if (source.is_long_poll) source.request_number = 0;
+  }
 }
 
 // A request that is in flight began too early to confirm an end, or would wait.
@@ -49,10 +63,13 @@ void ChangeReader::StartFinishing() {
 }
 
 void ChangeReader::CheckProgress() {
+  const bool has_enough_changes = HasEnoughChanges();
   for (const auto& [shard, source] : sources_) {
     if (source.failure.ok()) continue;
+    if (has_enough_changes && source.failure.code() != ErrorCode::kCursorExpired) continue;
     return CompleteCall(AddContext(fmt::format("shard {}", shard), source.failure));
   }
+  if (has_enough_changes) return CompleteCall({});
   if (!std::exchange(call_->has_progressed, false))
     return CompleteCall(Status(ErrorCode::kUnavailable, "timed out"));
   timer_.Start(core_.dispatcher().timeout(), [this] { CheckProgress(); });
@@ -72,11 +89,30 @@ void ChangeReader::Advance() {
     sources_.try_emplace(shard, core_.loop()).first->second.needs_records = true;
     ScheduleRequest(shard);
   }
-  const size_t min_change_count = options.timeout == 0ns ? options.limit : 1;
-  if (call_->changes.size() >= min_change_count ||
+  const auto must_wait = [this](const auto& item) {
+    return MustWaitForShard(item.first, item.second);
+  };
+  if ((HasEnoughChanges() && std::ranges::none_of(sources_, must_wait)) ||
       (call_->is_finishing && HasReachedConfirmedEnds())) {
     CompleteCall({});
   }
+}
+
+bool ChangeReader::HasEnoughChanges() const {
+  return call_->changes.size() >= (call_->options.timeout == 0ns ? call_->options.limit : 1);
+}
+
+// A cursor holds no failures, and its next call may get a new reader. So a reader settles whether
+// each shard has expired before its first batch, and before the batch after a replica's refusal.
+bool ChangeReader::MustWaitForShard(ShardId shard, const Source& source) const {
+  if (source.failure.code() == ErrorCode::kCursorExpired) return true;
+  if (source.is_unreachable) return false;
+  if (!source.has_answered) return true;
+  // Records that remain in the merger wait for the next call or for another shard.
+  if (call_->changes.size() >= call_->options.limit || !source.needs_records) return false;
+  if (source.request_number != 0 && core_.loop().Now() >= source.request_time + kSurveyReplyTimeout)
+    return false;
+  return !source.surveyed_end || merger_.GetSequence(shard) < *source.surveyed_end;
 }
 
 bool ChangeReader::HasReachedConfirmedEnds() const {
@@ -114,10 +150,12 @@ void ChangeReader::SendRequest(ShardId shard) {
   request.set_epoch(merger_.epoch());
   request.set_sequence(merger_.GetSequence(shard));
   if (const auto hash = merger_.GetHistoryHash(shard)) request.set_history_hash(*hash);
-  request.set_wait_ms(call_->is_finishing ? 0 : kRequestWaitTime / 1ms);
+  source.is_long_poll = !call_->is_finishing && source.surveyed_end && !source.replicas.empty();
+  request.set_wait_ms(source.is_long_poll ? kRequestWaitTime / 1ms : 0);
   request.set_needs_confirmation(call_->is_finishing && !source.confirmed_end);
   request.set_only_locates(source.replicas.empty());
   source.request_number = ++last_request_number_;
+  source.request_time = core_.loop().Now();
   source.next_request_time =
       core_.loop().Now() +
       std::max<Duration>(kMinRequestInterval, std::ssize(sources_) * kRequestIntervalPerShard);
@@ -156,11 +194,15 @@ void ChangeReader::HandleReply(Source& source, const pb::ReadChangesRequest& req
       source.replicas.insert(is_leader ? source.replicas.begin() : source.replicas.end(), *address);
     }
     source.replica_index = 0;
+    if (source.replicas.empty()) source.is_unreachable = true;
     if (source.failure.ok() && !source.replicas.empty()) source.next_request_time = {};
     return;
   }
   source.failure = {};
   source.failure_count = 0;
+  source.has_answered = true;
+  source.is_unreachable = false;
+  if (!source.surveyed_end) source.surveyed_end = reply.end_sequence();
   if (request.needs_confirmation()) source.confirmed_end = reply.end_sequence();
   if (reply.has_history_hash()) merger_.SetHistoryHash(request.shard(), reply.history_hash());
   if (reply.records().empty()) return;
@@ -180,9 +222,13 @@ void ChangeReader::HandleError(Source& source, const Status& error) {
   }
   if (source.failure.code() != ErrorCode::kCursorExpired) source.failure = error;
   source.next_request_time = core_.loop().Now() + kRetryInterval;
+  if (!source.replicas.empty()) {
+    ++source.replica_index;
+    if (++source.failure_count % source.replicas.size() != 0) return;
+  }
+  // Between two calls, a request also times out because a blocking client's loop does not run.
+  if (call_ && call_->has_started) source.is_unreachable = true;
   if (source.replicas.empty()) return;
-  ++source.replica_index;
-  if (++source.failure_count % source.replicas.size() != 0) return;
   // The second round has new locations.
   if (source.failure.code() == ErrorCode::kCursorExpired &&
       source.failure_count > source.replicas.size()) {

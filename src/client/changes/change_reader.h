@@ -14,6 +14,10 @@ namespace ridgeway {
 // Fetches each shard's records from its replicas, and delivers them in batches. Between two calls
 // it keeps the records and requests that it has, so a loop over ReadChanges fetches each record
 // once.
+//
+// A call does not end at its first change. It first reads each shard up to the end that the shard
+// reports in the current *survey*, so neither a backlog nor an expiry stays hidden behind the
+// changes of another shard.
 class ChangeReader : public std::enable_shared_from_this<ChangeReader> {
  public:
   ChangeReader(ClientCore& core, const pb::ChangeCursor& cursor)
@@ -49,13 +53,21 @@ class ChangeReader : public std::enable_shared_from_this<ChangeReader> {
     bool needs_records = false;
     uint64_t request_number = 0;  // Of the request in flight, or 0.
     TimePoint next_request_time;
+    TimePoint request_time;
+    bool is_long_poll = false;    // The last request may wait for a record.
+    bool has_answered = false;    // With records or an empty reply, at any time.
+    bool is_unreachable = false;  // Each replica has failed since the last such answer.
+    std::optional<uint64_t> surveyed_end;
     std::optional<uint64_t> confirmed_end;
     Timer timer;
   };
 
   void Advance();
+  void StartSurvey();
   void StartFinishing();
   void CheckProgress();
+  bool HasEnoughChanges() const;
+  bool MustWaitForShard(ShardId shard, const Source& source) const;
   bool HasReachedConfirmedEnds() const;
   void CompleteCall(const Status& status);
 
@@ -72,6 +84,7 @@ class ChangeReader : public std::enable_shared_from_this<ChangeReader> {
   std::string cursor_;
   Status final_error_;
   uint64_t last_request_number_ = 0;
+  TimePoint next_survey_time_;
   Timer timer_;
 };
 

@@ -2,9 +2,12 @@
 
 import asyncio
 import itertools
+import os
+import signal
 import threading
 import time
 
+import pytest
 import ridgeway
 
 from local_cluster import wait_until
@@ -50,6 +53,70 @@ def test_reader_that_works_between_its_calls_gets_the_changes_of_every_shard(cre
     finally:
         is_finished.set()
         thread.join()
+
+
+def create_feed_cluster(create_cluster, node_count=3):
+    """Returns a cluster whose directories /quiet and /busy are on different shards."""
+    cluster = create_cluster(node_count, start=False)
+    cluster.start("--memory-limit-mib", 256)  # A change buffer has 2 MiB.
+    cluster.run("admin", "balancer", "off")
+    cluster.run("changes", "enable")
+    for shard, directory in enumerate(("/quiet", "/busy"), 2):
+        cluster.run("mkdir", directory)
+        cluster.run("admin", "migrate", directory, "--to", shard)
+    return cluster
+
+
+def create_long_names(client, first_index, count):
+    """Each change takes over 200 bytes."""
+    client.create_many([f"/busy/{index:0200}" for index in range(first_index, first_index + count)])
+
+
+def test_batch_below_its_limit_has_the_backlog_of_every_shard(create_cluster):
+    cluster = create_feed_cluster(create_cluster)
+    writer, reader = (ridgeway.Client(cluster.config_path, timeout=60) for _ in range(2))
+    cursor, file_count = writer.get_change_cursor(), 2000  # Several replies of 128 KiB.
+    for round_index in range(3):  # The later rounds continue a cached reader.
+        writer.create(f"/quiet/{round_index}")
+        create_long_names(writer, round_index * file_count, file_count)
+        time.sleep(WORK_TIME_S)
+        changes, cursor = reader.read_changes(cursor)
+        assert len(changes) == file_count + 1
+
+
+def test_new_reader_reports_an_expired_shard_beside_the_changes_of_another(create_cluster):
+    cluster = create_feed_cluster(create_cluster)
+    with ridgeway.Client(cluster.config_path, timeout=60) as writer:
+        cursor = writer.get_change_cursor()
+        writer.create("/quiet/file")
+        create_long_names(writer, 0, 20_000)  # Twice the buffer.
+    for options in ({}, {"limit": 1}, {"limit": 1, "timeout": 0}, {"timeout": 0.01}):
+        with ridgeway.Client(cluster.config_path, timeout=60) as reader:
+            with pytest.raises(ridgeway.CursorExpiredError):
+                reader.read_changes(cursor, **options)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_unreachable_shard_does_not_stall_the_changes_of_another(create_cluster, signal_number):
+    cluster = create_feed_cluster(create_cluster, node_count=5)
+    writer, reader = (ridgeway.Client(cluster.config_path, timeout=60) for _ in range(2))
+    cursor = reader.read_changes(writer.get_change_cursor(), timeout=0.05).cursor
+    writer.create("/quiet/first")
+    status = cluster.get_status()
+    quiet_nodes, busy_nodes = (
+        set(shard["replicas"]) for shard in status["shards"][1:3])
+    # Two replicas of /busy, of which at most one shares its node with a replica of /quiet.
+    stopped_nodes = (sorted(busy_nodes - quiet_nodes) + sorted(busy_nodes & quiet_nodes))[:2]
+    assert len(quiet_nodes - set(stopped_nodes)) >= 2
+    for node in status["nodes"]:
+        if node["id"] in stopped_nodes:
+            os.kill(node["pid"], signal_number)
+    with ridgeway.Client(cluster.config_path, timeout=60) as new_reader:
+        for client in (reader, new_reader):
+            started_at = time.monotonic()
+            changes = client.read_changes(cursor, timeout=30).changes
+            assert [change.path for change in changes] == ["/quiet/first"]
+            assert time.monotonic() - started_at < 20
 
 
 def test_concurrent_cursor_requests_share_their_cuts(create_cluster):
