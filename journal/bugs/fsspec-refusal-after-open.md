@@ -16,6 +16,6 @@
 | `get_quota` of each ancestor | It needs read grants for them, and waits up to 2 s for an exact usage |
 | **A read that the shard answers from its own state** | Chosen. One round trip, and a second if parents are missing, since the grant may start below them |
 
-**Limits.** A seal or a quota that comes after the `open`, and bytes that do not fit, still reach only `close`. The count of missing parents is compared only with a quota of the same partition.
+**Limits.** A seal or a quota that comes after the `open`, and bytes that do not fit, still reach only `close`, or [DuckDB's last write](fsspec-duckdb-copy.md). The count of missing parents is compared only with a quota of the same partition.
 
 **Test.** `test_fsspec_refused_opens.py`.

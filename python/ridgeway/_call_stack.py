@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import ctypes
 import dis
+import functools
 import gc
 import io
 import itertools
@@ -59,15 +60,21 @@ def _list_callers_in(*packages: str) -> list[FrameType]:
     return [frame for frame in frames if _get_package(frame) in packages]
 
 
-def _read_native_symbols() -> list[bytes]:
+@functools.lru_cache(maxsize=4096)
+def _describe_native_address(address: int) -> bytes:
+    """Is cached, because glibc searches all symbols of the address's library."""
+    symbols = _libc.backtrace_symbols(ctypes.byref(ctypes.c_void_p(address)), 1)
+    try:
+        return symbols[0] if symbols else b""
+    finally:
+        _libc.free(symbols)
+
+
+def read_native_symbols() -> list[bytes]:
     """Describes the innermost native frames of this thread."""
     addresses = (ctypes.c_void_p * _MAX_NATIVE_FRAME_COUNT)()
     frame_count = _libc.backtrace(addresses, len(addresses))
-    symbols = _libc.backtrace_symbols(addresses, frame_count)
-    try:
-        return symbols[:frame_count] if symbols else []
-    finally:
-        _libc.free(symbols)
+    return [_describe_native_address(address) for address in addresses[:frame_count]]
 
 
 def _find_block_exception(frame: FrameType) -> BaseException | None:
@@ -151,7 +158,7 @@ def find_wrapper_exception() -> BaseException | None:
 def is_below_finalizer() -> bool:
     return (_native.is_thread_collecting() or sys.is_finalizing()
             or any(b"PyObject_CallFinalizer" in symbol or _ARROW_DESTRUCTOR_SYMBOL in symbol
-                   for symbol in _read_native_symbols()))
+                   for symbol in read_native_symbols()))
 
 
 def is_called_by_open_file_block() -> bool:
@@ -210,6 +217,6 @@ def is_called_by_finalizer() -> bool:
     """True if pyarrow calls `close` for a stream, a writer or a wrapper that nobody has closed."""
     if "pyarrow" not in sys.modules and not sys.is_finalizing():
         return False
-    symbols = b"\n".join(_read_native_symbols())
+    symbols = b"\n".join(read_native_symbols())
     return (any(frame.f_code.co_name == "__del__" for frame in _list_callers_in("pyarrow"))
             or _ARROW_DESTRUCTOR_SYMBOL in symbols or _is_arrow_closed_by_native_finalizer(symbols))

@@ -17,7 +17,7 @@ from typing import Any
 import fsspec
 import fsspec.asyn
 from fsspec.compression import compr
-from fsspec.core import OpenFile
+from fsspec.core import OpenFile, OpenFiles
 from fsspec.implementations.zip import ZipFileSystem
 from fsspec.spec import AbstractFileSystem
 
@@ -30,6 +30,7 @@ from ridgeway._call_stack import (find_wrapper_exception, is_below_finalizer,
                                   is_called_by_zip_member_close, list_block_exceptions,
                                   list_call_sites, list_fsspec_callers, list_wrapper_exits)
 from ridgeway._contents import Contents
+from ridgeway._duckdb_files import is_called_by_duckdb, is_last_compressed_write
 from ridgeway._errors import is_refusal
 from ridgeway._finalizers import call_after_other_finalizers
 from ridgeway._new_object import NewObject
@@ -66,8 +67,14 @@ def adapt_codecs() -> None:
 
 
 def adapt_open_file() -> None:
-    """An OpenFile leaves two files to a finalizer: that of a failed open, and a zip archive."""
+    """fsspec leaves files to a finalizer: those of a failed open, and a zip archive."""
     open_member, close_member = OpenFile.__enter__, OpenFile.close
+    open_members = OpenFiles.__enter__
+
+    def discard_new_writer(open_file: OpenFile, former_files: list[Any]) -> None:
+        files = getattr(open_file, "fobjects", former_files)
+        if files is not former_files and files and isinstance(files[0], FileWriter):
+            files[0].discard()
 
     @functools.wraps(open_member)
     def enter_open_file(open_file: OpenFile) -> Any:
@@ -75,9 +82,17 @@ def adapt_open_file() -> None:
         try:
             return open_member(open_file)
         except BaseException:
-            files = open_file.fobjects
-            if files is not former_files and isinstance(files[0], FileWriter):
-                files[0].discard()
+            discard_new_writer(open_file, former_files)
+            raise
+
+    @functools.wraps(open_members)
+    def enter_open_files(open_files: OpenFiles) -> Any:
+        members = [(member, getattr(member, "fobjects", [])) for member in open_files]
+        try:
+            return open_members(open_files)
+        except BaseException:
+            for member, former_files in members:
+                discard_new_writer(member, former_files)
             raise
 
     @functools.wraps(close_member)
@@ -90,6 +105,7 @@ def adapt_open_file() -> None:
             close_member(open_file)
 
     OpenFile.__enter__, OpenFile.close = enter_open_file, close_open_file
+    OpenFiles.__enter__ = enter_open_files
 
 
 def adapt_tar_file() -> None:
@@ -125,6 +141,8 @@ class FileWriter(io.BufferedIOBase):
         self.committed_version: int | None = None
         self.has_last_write_failed = False  # Or it was the end of a wrapper's failed block.
         self.has_failed_tar_block = False  # Since the last write.
+        self.has_received_write = False  # Of any length.
+        self.is_opened_by_duckdb = is_called_by_duckdb()
         self._object = NewObject(store, file_system.client)
         self._output: Any = self._object  # Or a compressor that writes to it.
         self.written_bytes = 0
@@ -243,12 +261,15 @@ class FileWriter(io.BufferedIOBase):
             with self._discard_on_error():
                 self._output.write(data)
             self.written_bytes += len(data)
+            self.has_received_write = True
             self.has_last_write_failed = (sys.exc_info()[1] is not None
                                           and is_called_by_failed_wrapper_block())
             self._ends_with_trailer = (not self.autocommit and is_called_by_encoder_close(self)
                                        and not self._has_failed_block())
         if self._is_archive and is_called_by_zip_member_close():
             self._record_member_close()
+        if self.is_opened_by_duckdb and is_last_compressed_write(len(data)):
+            self._finish()
         return len(data)
 
     def flush(self) -> None:
@@ -284,9 +305,9 @@ class FileWriter(io.BufferedIOBase):
         """Except in mode "w", the commit then fails if the file has changed since `contents`."""
         with self._discard_on_error():
             self.writelines(read_blocks(contents.read_range, self._kept.size, contents.entry.size))
-        if "w" not in self.mode:
-            self._appended_version = contents.entry.version
-            self._copied_bytes = contents.entry.size - self._kept.size
+            if "w" not in self.mode:
+                self._appended_version = contents.entry.version
+                self._copied_bytes = contents.entry.size - self._kept.size
 
     def can_start_compression(self) -> bool:
         return self._output is self._object
@@ -356,6 +377,10 @@ class FileWriter(io.BufferedIOBase):
             self.discard()
             return warnings.warn(f"{self.path!r} was not closed before this process removed or "
                                  "replaced it, so it was not written", RuntimeWarning)
+        if self.is_unclosed and not self.has_failed_tar_block and self._is_unused_replacement():
+            self.discard()
+            return warnings.warn(f"{self.path!r} was neither written nor closed, so it keeps its "
+                                 "contents", RuntimeWarning)
         with self._discard_on_error():
             self._is_finished = True
             # From here on a file may have the object, so only a refusal lets discard delete it.
@@ -378,6 +403,15 @@ class FileWriter(io.BufferedIOBase):
         self._object.delete_object()
         with contextlib.suppress(Exception):
             self._output.close()
+
+    def _is_unused_replacement(self) -> bool:
+        """True if it has got no data for a file with contents, as after a failure of its opener.
+
+        A program may fill a cache's staging file without `write`, and a compressor adds a header.
+        """
+        entry = self.order.file.entry
+        return (entry is not None and entry.size > 0 and not self.has_received_write
+                and not (self._output is self._object and self._object.tell()))
 
     def _has_failed_block(self) -> bool:
         """A block that had already failed when the file was opened does not count."""
@@ -578,7 +612,11 @@ class TextWriter(io.TextIOWrapper):
 
     def __exit__(self, exception_type: object, *details: object) -> None:
         if exception_type is None and not self.closed:
-            self.flush()
+            try:
+                self.flush()
+            except BaseException:
+                self._writer.discard()
+                raise
         self._writer.__exit__(exception_type)
 
     def __del__(self) -> None:
@@ -593,6 +631,8 @@ class TextWriter(io.TextIOWrapper):
         self._has_last_write_failed = True
         character_count = super().write(text)
         self._has_last_write_failed = False
+        if character_count == 0:  # Other text counts only when it reaches the FileWriter.
+            self._writer.has_received_write = True
         return character_count
 
     def close(self) -> None:

@@ -14,6 +14,7 @@ import operator
 import os
 import posixpath
 import re
+import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import PurePosixPath
@@ -26,6 +27,7 @@ from ridgeway._arrow_copy import adapt_arrow_copy
 from ridgeway._cache_files import adapt_cache_files, download_cached_copy
 from ridgeway._call_stack import find_wrapper_exception, is_called_by_cache_download
 from ridgeway._contents import Contents, FileReader
+from ridgeway._duckdb_files import find_duckdb_writer
 from ridgeway._errors import is_refusal
 from ridgeway._links import (MISSING_PATH_ERRNOS, UNREADABLE_TARGET_ERRNOS, LinkFollower,
                              create_missing_path_error)
@@ -184,6 +186,8 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         """Describes the target of a symbolic link, whereas a listing describes the link."""
         path = self._strip_protocol(path)
+        if (writer := find_duckdb_writer(self, path)) is not None:
+            return {"name": path, "size": writer.tell(), "type": "file"}
         follower = self._follower
         link_path, entry = follower.resolve_existing(path, follows_last_link=False)
         if not entry._has_attributes or entry.link_target is None:
@@ -216,6 +220,8 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         if resolved_path.endswith("/."):
             raise IsADirectoryError(errno.EISDIR, "Is a directory", path)
         check_write(self.client._get_connection(), resolved_path)
+        if isinstance(self.object_store, FsspecObjectStore):
+            self.object_store._check_root(must_exist=entry is not None and bool(entry.locations))
         return resolved_path, entry
 
     def _add_target_sizes(self, items: Iterable[dict[str, Any]]) -> None:
@@ -581,8 +587,8 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
                 return  # The commit sets the time.
         if entry is None:
             self.open(path, "ab").close()  # An overwrite would supersede an open writer.
-        else:
-            self.client.update(path)
+        else:  # The service sets only a file's time by itself.
+            self.client.update(path, mtime_ns=time.time_ns() if entry.type == "directory" else None)
 
     def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
         self.client.mkdir(self._resolve_changed_path(path), parents=create_parents)
@@ -651,6 +657,8 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         paths = [name for item in (path if isinstance(path, list) else [path])
                  for name in self._expand_removal(item, maxdepth if recursive else None)]
         if len(paths) == 1:
+            if (writer := find_duckdb_writer(self, paths[0])) is not None:
+                return writer.discard()  # As after any failed write, a former file stays.
             return self._follower.change_entry(
                 paths[0], lambda name: self._remove_paths([name], recursive, maxdepth))
         self._remove_paths(self._resolve_removals(paths), recursive, maxdepth)

@@ -23,6 +23,7 @@ from fsspec.implementations.local import LocalFileSystem
 
 from ridgeway import Location
 from ridgeway._native import get_fork_count
+from ridgeway._object_cache import fill_object_cache
 
 Layout = Literal["copies", "concatenation"]
 
@@ -146,6 +147,7 @@ class FsspecObjectStore:
     """Keeps each object in one file of any fsspec file system."""
 
     layout: Layout | None = None
+    _has_seen_root = False
 
     def __init__(self, url: str | os.PathLike[str], servers: Sequence[int] = (0,), *,
                  layout: Layout | None = None, **storage_options: Any) -> None:
@@ -193,17 +195,35 @@ class FsspecObjectStore:
         prefix = re.split(r"\{(?:object|group)", self._path_format)[0]
         return posixpath.join(posixpath.dirname(prefix).format(server=server), ".staging")
 
+    def _check_root(self, must_exist: bool = False) -> None:
+        """Only a new store may lack its root. Otherwise its file system may not be mounted.
+
+        The root is the deepest local directory that is the same for all objects.
+        """
+        prefix = re.split(r"\{(?:object|group|server)", self._path_format)[0]
+        root = _find_local_path(self._file_system, posixpath.dirname(prefix).format())
+        if root is None or os.path.isdir(root):
+            self._has_seen_root = True
+        elif must_exist or self._has_seen_root:
+            raise OSError(errno.EIO, "the object store's directory is missing, although the store "
+                          "is in use; mount or create it", root)
+
     def read_range(self, location: Location, start: int, end: int) -> bytes:
         path = self._get_path(location)
         if start == 0 and isinstance(self._file_system, ArrowFSWrapper):  # Its cat_file would fail.
             with self._file_system.open(path) as file:
                 return file.read(end)
-        return self._file_system.cat_file(path, start=start, end=end)
+        fill_object_cache(self._file_system, path)
+        data = self._file_system.cat_file(path, start=start, end=end)
+        if len(data) < end - start and fill_object_cache(self._file_system, path, checks_size=True):
+            return self._file_system.cat_file(path, start=start, end=end)
+        return data
 
     def get_size(self, location: Location) -> int:
         return self._file_system.size(self._get_path(location))
 
     def create_object(self) -> tuple[Location, ObjectWriter]:
+        self._check_root()
         # Among billions of random 63-bit ids, some are equal.
         while True:
             location = Location(secrets.choice(self._servers), secrets.randbits(63))
@@ -213,7 +233,9 @@ class FsspecObjectStore:
         if local_path := _find_local_path(self._file_system, path):
             directory = _find_local_path(self._file_system,
                                          self._get_staging_directory(location.server))
-            return location, _SyncingWriter(local_path, f"{directory}/{location.object}")
+            writer = _SyncingWriter(local_path, f"{directory}/{location.object}")
+            self._has_seen_root = True
+            return location, writer
         self._file_system.makedirs(posixpath.dirname(path), exist_ok=True)
         return location, self._file_system.open(path, "wb", autocommit=True)
 

@@ -1,6 +1,7 @@
 """A writer that nobody closes is stored, and the file that it replaces stays recoverable."""
 
 import contextlib
+import errno
 import gc
 import gzip
 import io
@@ -12,6 +13,7 @@ from unittest import mock
 import fsspec
 import pytest
 
+from ridgeway._writers import FileWriter
 from test_fsspec_writer_owners import run_program
 from test_fsspec_writers import (count_objects, file_system, for_each_wrapper, path,
                                  restore_replaced_files)
@@ -118,6 +120,64 @@ def test_failed_tarfile_block_replaces_no_file(file_system, path):
     gc.collect()
     assert file_system.cat(path) == b"old"
     assert len(file_system.glob(f"{path}.unclosed-*")) == 1
+
+
+@for_each_wrapper
+def test_writer_without_a_write_creates_a_file_but_replaces_none(file_system, directory, path, mode,
+                                                                 data, compression):
+    with pytest.warns(RuntimeWarning, match="neither written nor closed"):
+        file_system.open(path, mode, compression=compression)
+        gc.collect()
+    file_system.open(f"{directory}/new", mode, compression=compression)
+    gc.collect()
+    assert file_system.cat(path) == b"old"
+    assert file_system.isfile(f"{directory}/new")
+
+
+@pytest.mark.parametrize("mode, data", [("wb", b""), ("w", "")])
+def test_empty_write_replaces_the_file(file_system, path, mode, data):
+    file_system.open(path, mode).write(data)
+    assert file_system.cat(path) == b""
+
+
+def test_cache_writer_that_is_filled_through_its_descriptor_replaces_the_file(file_system, path):
+    file = fsspec.filesystem("simplecache", fs=file_system).open(path, "wb")
+    with open(file.fileno(), "wb", closefd=False) as staging_file:
+        staging_file.write(b"new")
+    del file
+    assert file_system.cat(path) == b"new"
+
+
+def test_failed_open_files_changes_no_file(file_system, directory, path):
+    file_system.mkdir(f"{directory}/subdirectory")
+    members = [fsspec.core.OpenFile(file_system, f"{directory}/{name}", "wb")
+               for name in ("file", "new", "subdirectory")]
+    with pytest.raises(OSError) as error:
+        with fsspec.core.OpenFiles(members, mode="wb", fs=file_system):
+            pass
+    assert error.value.errno == errno.EISDIR
+    del members, error
+    gc.collect()
+    assert file_system.cat(file_system.find(directory)) == {path: b"old"}
+
+
+def test_interrupted_flush_at_the_end_of_a_text_block_keeps_the_file(file_system, path):
+    with pytest.raises(KeyboardInterrupt), contextlib.ExitStack() as patches:
+        with file_system.open(path, "w") as file:
+            print("prefix", file=file, flush=True)
+            file.write("suffix")
+            patches.enter_context(mock.patch.object(FileWriter, "_check_open",
+                                                    side_effect=KeyboardInterrupt))
+    del file
+    gc.collect()
+    assert file_system.cat(path) == b"old"
+
+
+def test_failed_tarfile_stream_keeps_the_file(file_system, path):
+    with contextlib.suppress(KeyError):
+        fail_in_block(tarfile.open(fileobj=file_system.open(path, "wb"), mode="w|"))
+    gc.collect()
+    assert file_system.cat(path) == b"old"
 
 
 def test_write_that_tests_for_text_mode_is_no_failure(file_system, path):

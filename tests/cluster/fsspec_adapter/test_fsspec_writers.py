@@ -51,6 +51,30 @@ def count_objects(tmp_path):
     return sum(path.is_file() for path in (tmp_path / "objects").rglob("*"))
 
 
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+def test_missing_store_takes_no_write_of_a_file_with_objects(cluster, file_system, path, tmp_path,
+                                                             mode):
+    unmounted = fsspec.filesystem("ridgeway", config=cluster.config_path,
+                                  object_store=tmp_path / "unmounted")
+    with pytest.raises(OSError, match="directory is missing"):
+        with unmounted.open(path, mode) as file:
+            file.write(b"new")
+    assert (file_system.cat(path), (tmp_path / "unmounted").exists()) == (b"old", False)
+
+
+def test_store_that_has_disappeared_is_not_created_again(file_system, directory, path, tmp_path):
+    (tmp_path / "objects").rename(tmp_path / "moved")
+    with pytest.raises(OSError, match="directory is missing"):
+        file_system.pipe(f"{directory}/new", b"new")
+    assert not (tmp_path / "objects").exists()
+
+
+def test_touch_sets_the_time_of_a_directory(file_system, directory):
+    former_time = file_system.modified(directory)
+    file_system.touch(directory, truncate=False)
+    assert file_system.modified(directory) > former_time
+
+
 @for_each_opener
 @for_each_wrapper
 def test_close_stores_the_file_or_raises(file_system, directory, path, open_file, mode, data,

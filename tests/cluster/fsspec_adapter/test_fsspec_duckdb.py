@@ -1,0 +1,68 @@
+"""DuckDB's COPY stores all of its files or raises, and a failed one leaves no partial file."""
+
+from unittest import mock
+
+import pytest
+
+from test_fsspec_writers import count_objects, file_system
+
+__all__ = ["file_system"]  # A fixture.
+
+duckdb = pytest.importorskip("duckdb")
+
+ROW_COUNT = 50_000
+ROWS = f"SELECT range % 10 AS part, md5(range::text) AS value FROM range({ROW_COUNT})"
+FAILING_ROWS = ("SELECT range % 2 AS part, (CASE WHEN range = 900000 THEN 'bad' ELSE range::text "
+                "END)::int AS value FROM range(1000000)")
+
+
+@pytest.fixture
+def connection(file_system):
+    with duckdb.connect() as connection:
+        connection.register_filesystem(file_system)
+        yield connection
+
+
+@pytest.mark.parametrize("name", ["rows.csv.gz", "rows.csv.zst", "rows.json.gz"])
+def test_compressed_copy_stores_all_rows(connection, directory, name):
+    url = f"ridgeway://{directory}/{name}"
+    for _ in range(2):  # The second one renames a temporary file.
+        connection.execute(f"COPY ({ROWS}) TO '{url}'")
+        assert connection.sql(f"SELECT count(*) FROM '{url}'").fetchall() == [(ROW_COUNT,)]
+
+
+# DuckDB leaves the other partitions of a failed COPY to their finalizers.
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("compression", ["gzip", "zstd"])
+@pytest.mark.parametrize("options", ["", ", PARTITION_BY part"])
+def test_compressed_copy_reports_a_refused_commit(connection, file_system, directory, compression,
+                                                  options):
+    create = file_system.client.create
+
+    def fill_quota_and_create(*arguments, **keywords):
+        file_system.client.set_quota(directory, bytes=0)
+        return create(*arguments, **keywords)
+
+    with (mock.patch.object(file_system.client, "create", fill_quota_and_create),
+          pytest.raises(Exception, match="quota")):
+        connection.execute(f"COPY ({ROWS}) TO 'ridgeway://{directory}/rows' "
+                           f"(FORMAT csv, COMPRESSION {compression}{options})")
+
+
+@pytest.mark.parametrize("name", ["rows.csv", "rows.csv.gz", "rows.csv.zst", "rows.parquet"])
+@pytest.mark.parametrize("has_former_file", [False, True])
+def test_failed_copy_changes_no_file(connection, file_system, directory, tmp_path, name,
+                                     has_former_file):
+    files = {f"{directory}/{name}": b"old"} if has_former_file else {}
+    file_system.pipe(files)
+    with pytest.raises(duckdb.ConversionException):
+        connection.execute(f"COPY ({FAILING_ROWS}) TO 'ridgeway://{directory}/{name}'")
+    connection.close()
+    assert {path: file_system.cat(path) for path in file_system.find(directory)} == files
+    assert count_objects(tmp_path) == len(files)
+
+
+def test_copy_with_a_file_size_stores_all_rows(connection, directory):
+    url = f"ridgeway://{directory}/rows"
+    connection.execute(f"COPY ({ROWS}) TO '{url}' (FORMAT csv, FILE_SIZE_BYTES 100000)")
+    assert connection.sql(f"SELECT count(*) FROM '{url}/*.csv'").fetchall() == [(ROW_COUNT,)]
