@@ -27,6 +27,8 @@ from ridgeway._object_cache import fill_object_cache
 
 Layout = Literal["copies", "concatenation"]
 
+_FSTAB_PATH = "/etc/fstab"
+
 
 class ObjectWriter(Protocol):
     """Receives the bytes of one new object."""
@@ -126,6 +128,29 @@ def _sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
+def _read_mount_points(table_path: str) -> set[str]:
+    """`table_path` has the format of fstab(5), and may be missing."""
+    try:
+        with io.FileIO(table_path) as file:  # An exiting interpreter has no `open`.
+            rows = [line.split() for line in file.readall().splitlines()]
+    except (FileNotFoundError, PermissionError):
+        return set()
+    fields = [row[1] for row in rows
+              if len(row) > 1 and not row[0].startswith(b"#") and row[1].startswith(b"/")]
+    return {os.fsdecode(re.sub(rb"\\([0-3][0-7]{2})", lambda code: bytes([int(code[1], 8)]), field))
+            for field in fields}
+
+
+def _check_mounted(directory: str) -> None:
+    """Raises if /etc/fstab puts `directory` on a file system that is not mounted."""
+    ancestors = Path(os.path.realpath(directory)).parents
+    for mount_point in [os.path.realpath(path) for path in _read_mount_points(_FSTAB_PATH)]:
+        if (mount_point != "/" and Path(mount_point) in ancestors
+                and mount_point not in _read_mount_points("/proc/self/mounts")):
+            raise OSError(errno.EIO, "the object store's directory is missing, because "
+                          f"{mount_point!r} of {_FSTAB_PATH} is not mounted", directory)
+
+
 def _check_io_thread(file_system: object) -> None:
     """Raises if a call of `file_system` would wait for a thread that no longer runs."""
     if isinstance(file_system, (CachingFileSystem, DirFileSystem)):
@@ -207,6 +232,8 @@ class FsspecObjectStore:
         elif must_exist or self._has_seen_root:
             raise OSError(errno.EIO, "the object store's directory is missing, although the store "
                           "is in use; mount or create it", root)
+        else:
+            _check_mounted(root)
 
     def read_range(self, location: Location, start: int, end: int) -> bytes:
         path = self._get_path(location)

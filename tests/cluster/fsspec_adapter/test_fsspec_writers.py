@@ -69,6 +69,20 @@ def test_store_that_has_disappeared_is_not_created_again(file_system, directory,
     assert not (tmp_path / "objects").exists()
 
 
+def test_store_on_an_unmounted_file_system_of_fstab_is_not_created(cluster, directory, tmp_path):
+    table_path, root = tmp_path / "fstab", tmp_path / "shared disk" / "objects"
+    line = f"server:/export {tmp_path}/shared\\040disk nfs defaults 0 0\n"
+    file_system = fsspec.filesystem("ridgeway", config=cluster.config_path, object_store=root)
+    with mock.patch("ridgeway.object_store._FSTAB_PATH", str(table_path)):
+        table_path.write_text(line)
+        with pytest.raises(OSError, match="is not mounted"):
+            file_system.pipe(f"{directory}/new", b"new")
+        assert not root.exists()
+        table_path.write_text(f"#{line}\n/dev/root / ext4\n/swap none swap\n")
+        file_system.pipe(f"{directory}/new", b"new")
+    assert root.is_dir()
+
+
 def test_touch_sets_the_time_of_a_directory(file_system, directory):
     former_time = file_system.modified(directory)
     file_system.touch(directory, truncate=False)

@@ -51,7 +51,7 @@ def test_suspended_writer_of_a_store_without_locks_publishes_no_freed_object(cli
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new store")
-def test_store_that_is_not_mounted_takes_no_new_file(client, file_system, tmp_path):
+def test_unmounted_store_without_a_line_in_fstab_takes_no_new_file(client, file_system, tmp_path):
     unmounted = type(file_system)(client.cluster.config_path, object_store=tmp_path / "unmounted")
     with contextlib.suppress(OSError):
         unmounted.pipe("/new", b"new")
