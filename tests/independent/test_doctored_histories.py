@@ -142,6 +142,11 @@ CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
     *[(name, [make_window(fault, False, 100)], make_window(fault, True, 200),
        make_window(fault, True, 201))
       for name, fault in (("P5 paused shard", "pause"), ("P5 overloaded shard", "overload"))],
+    *[("P5 bound of the known miss",
+       [make_window("overload", False, 100), make_window("overload", False, 200),
+        make_window("overload", True, 50_000)],
+       make_window("overload", True, 6000 + control_us, control_us),
+       make_window("overload", True, 6001 + control_us, control_us)) for control_us in (50, 2000)],
     ("refused writes have no effect", [REFUSED_CREATE], make_lookup(PATH, 20, None),
      make_lookup(PATH, 20, FILE)),
     ("listings and walks", [CREATE], make_scan("list", (PATH, FILE)),

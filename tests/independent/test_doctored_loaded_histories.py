@@ -15,7 +15,7 @@ from promises.checking.loaded_catalog import SCENARIO_CHECKS
 from promises.checking.request_path import REQUIRED_COUNTERS
 from promises.history import Entry, Operation
 
-CHECKS = SCENARIO_CHECKS["loaded"] | SCENARIO_CHECKS["upgrade"]
+CHECKS = SCENARIO_CHECKS["loaded"] | SCENARIO_CHECKS["upgrade"] | SCENARIO_CHECKS["writers"]
 SOURCE, DESTINATION = "/datasets/d/v0", "/datasets/d/v1"
 SHARED_FILE = FILE._replace(attributes={"is_shared": True})
 CLONED_TREE = {"/f": SHARED_FILE._replace(id=9, version=900)}
@@ -70,6 +70,18 @@ def make_mount_read(*lines: str, line_count: int = 3) -> Operation:
                            expected_line_count=3)
 
 
+def convert_to_fsspec(operation: Operation) -> Operation:
+    return replace(operation, kind=operation.kind.replace("mount", "fsspec"),
+                   workload="fsspec_files")
+
+
+def make_import(kind: str, invoked_ms: int, tokens: dict[str, int], **fields: Any) -> Operation:
+    return make_operation(kind, "/", invoked_ms, details={"tokens": tokens}, **fields)
+
+
+IMPORTS = [make_import("import", 0, {PATH: TOKEN, OTHER_PATH: 72}),
+           make_import("mirror", 10, {RENAMED_PATH: TOKEN})]
+IMPORTED_WALK = make_scan("imported_walk", ("/flat", DIRECTORY), (RENAMED_PATH, FILE))
 LOAD_EVIDENCE = [make_operation("fault", "kill_node", 0),
                  make_operation("counters", "load", 0, details=dict.fromkeys(REQUIRED_COUNTERS, 1))]
 CURSOR = make_operation("change_cursor", "/", 0, client="reader")
@@ -153,6 +165,18 @@ CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
     *[("two mounts", APPENDS, make_mount_call("mount_read_log", 9, lines=["b", "a"], line_count=2),
        make_mount_call("mount_read_log", 9, lines=lines, line_count=line_count))
       for lines, line_count in ((["a"], 1), (["a", "b"], 3))],
+    ("fsspec writers", list(map(convert_to_fsspec, MOUNT_WRITES)),
+     convert_to_fsspec(make_mount_read("1")), convert_to_fsspec(make_mount_read("0"))),
+    ("fsspec writers", list(map(convert_to_fsspec, APPENDS)), *(
+        convert_to_fsspec(make_mount_call("mount_read_log", 9, lines=lines, line_count=len(lines)))
+        for lines in (["a", "b"], ["a"]))),
+    *[("imports and mirrors", IMPORTS, IMPORTED_WALK, doctored) for doctored in (
+        make_scan("imported_walk"), make_scan("imported_walk", (RENAMED_PATH, UPDATED_FILE)),
+        make_scan("imported_walk", (RENAMED_PATH, FILE), (OTHER_PATH, OTHER_FILE)),
+        make_import("mirror", 20, {}, result="failed"))],
+    *[("locations of mirrors", IMPORTS, make_objects("read_garbage", 90, 72), doctored)
+      for doctored in (make_objects("read_garbage", 90), make_objects("read_garbage", 5, 72),
+                       make_objects("read_garbage", 90, 72, TOKEN))],
     ("relayed reads under load",
      [make_operation("relay_only", "", 0, 100), *assign_workload("relay", CREATE, UPDATE)],
      make_lookup(PATH, 50, UPDATED_FILE, workload="relay"),

@@ -21,8 +21,8 @@ DEFAULT_SCENARIOS = ["core", "features"]
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="tests/independent/run", description=__doc__)
-    parser.add_argument("--scenario", choices=LOADED_SCENARIOS,
-                        help="run this scenario under load, in place of the two default ones")
+    parser.add_argument("--scenario", choices=[*LOADED_SCENARIOS, "writers"],
+                        help="run this scenario in place of the two default ones")
     parser.add_argument("--duration", type=float, default=120, metavar="SECONDS",
                         help="of the faults; each runs at least once (default: %(default)s)")
     parser.add_argument("--seed", type=int, default=0, help="selects the faults' nodes")

@@ -24,6 +24,7 @@ CHECKS: dict[str, Callable[[list[Operation]], Verdict]] = {
     "P4 paused destination": mechanisms.check_paused_destinations,
     "P5 paused shard": partial(latency.check_isolation, fault="pause"),
     "P5 overloaded shard": partial(latency.check_isolation, fault="overload"),
+    "P5 bound of the known miss": latency.check_isolation_bound,
     "refused writes have no effect": writes.check_refused_writes,
     "listings and walks": partial(scans.check_scans, kinds=("list", "walk")),
     "listings during renames": mechanisms.check_publishing,

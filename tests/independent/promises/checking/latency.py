@@ -10,6 +10,9 @@ MAX_WRITE_DELAY_NS = 500 * MILLISECOND_NS
 MAX_CONTROL_STALL_NS = 100 * MILLISECOND_NS
 MAX_P99_RATIO = 2.0
 MAX_CONTROL_P99_NS = MILLISECOND_NS // 2
+# The known miss of P5 has reached a factor of 2.6, and a busy host has added 4 ms.
+MAX_KNOWN_P99_RATIO = 5
+MAX_HOST_DELAY_NS = 5 * MILLISECOND_NS
 
 
 def get_duration_ns(operation: Operation) -> int:
@@ -65,3 +68,24 @@ def check_isolation(history: list[Operation], fault: str) -> Verdict:
     elif is_exceeded:
         verdict.violations.append(f"p99 rose by a factor of {faulty_ns / baseline_ns:.1f}")
     return verdict
+
+
+def check_isolation_bound(history: list[Operation]) -> Verdict:
+    """Fails if an overload exceeds the known miss of P5 in each window, even on a stalled host.
+
+    Windows with and without the overload alternate, so noise that is not caused by it would have
+    to hit all of the former and none of the latter.
+    """
+    windows = [each for each in history if each.kind == "latency_window"
+               and each.path == "overload"]
+    baselines_ns = [compute_p99_ns([each], "lookup_ns", False) for each in windows
+                    if not each.details["is_faulty"]]
+    faulty_ns = [compute_p99_ns([each], "lookup_ns", True)
+                 - compute_p99_ns([each], "control_ns", True)
+                 for each in windows if each.details["is_faulty"]]
+    if not baselines_ns or not faulty_ns:
+        return Verdict(0, "windows")
+    limit_ns = MAX_KNOWN_P99_RATIO * max(baselines_ns) + MAX_HOST_DELAY_NS
+    summary = f"lowest p99 {min(faulty_ns) // 1000} us above the control, limit {limit_ns // 1000}"
+    return Verdict(len(faulty_ns), f"windows, {summary}",
+                   [summary] if min(faulty_ns) > limit_ns else [])

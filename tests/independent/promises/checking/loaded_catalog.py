@@ -5,7 +5,7 @@ from functools import partial
 from typing import Callable
 
 from ..history import Operation
-from . import attributes, change_feed, datasets, mounts, request_path, service, snapshots
+from . import attributes, change_feed, datasets, imports, mounts, request_path, service, snapshots
 from .catalog import CHECKS
 from .mechanisms import select_kind
 from .ordering import TREE_ROOT
@@ -105,7 +105,15 @@ COMMON_CHECKS: dict[str, Check] = {
     "garbage acknowledgements": check_acknowledgements,
     **{name: CHECKS[name] for name in UNCHANGED_CHECKS}, **FEATURE_CHECKS}
 LOADED_CHECKS = COMMON_CHECKS | REQUEST_PATH_CHECKS
+WRITER_CHECKS: dict[str, Check] = {
+    **{name: CHECKS[name] for name in ("P1 durability", "P3 atomic rename")},
+    **{name: COMMON_CHECKS[name] for name in (
+        "garbage has no live location", "two mounts", "recovery and admin check")},
+    "fsspec writers": partial(mounts.check_mounts, workload="fsspec_files", interface="fsspec"),
+    "imports and mirrors": imports.check_imported_files,
+    "locations of mirrors": imports.check_imported_locations,
+}
 SCENARIO_CHECKS: dict[str, dict[str, Check]] = {
     "core": CHECKS, "features": CHECKS, "short": LOADED_CHECKS, "five-replicas": LOADED_CHECKS,
     "loaded": LOADED_CHECKS | {"unhealthy host": service.check_evacuations},
-    "upgrade": LOADED_CHECKS | UPGRADE_CHECKS}
+    "upgrade": LOADED_CHECKS | UPGRADE_CHECKS, "writers": WRITER_CHECKS}

@@ -1,4 +1,4 @@
-"""Checks the consistency between two mounts. See docs/mount.md.
+"""Checks the consistency between two mounts, or two fsspec file systems. See docs/mount.md.
 
 Their timeout outlasts each fault, so no call may fail.
 """
@@ -30,8 +30,10 @@ def find_log_violations(read: Operation, appends: list[Operation]) -> Iterator[s
                f"lacks {sorted(lines.keys() - read.details['lines'])[:5]}")
 
 
-def check_mounts(history: list[Operation]) -> Verdict:
-    operations = [each for each in history if each.workload == "mount"]
+def check_mounts(history: list[Operation], workload: str = "mount",
+                 interface: str = "mount") -> Verdict:
+    """`interface` is the prefix of the operations' kinds."""
+    operations = [each for each in history if each.workload == workload]
     verdict = Verdict(len(operations), "operations")
     groups = defaultdict(list)
     for operation in operations:
@@ -43,10 +45,10 @@ def check_mounts(history: list[Operation]) -> Verdict:
         if kind == "mount_lock" and sorted(each.result for each in group) != ["exists", "ok"]:
             verdict.violations.append(f"expected one success of {list(map(str, group))}")
         for read in group:
-            if kind == "mount_read":
+            if kind == f"{interface}_read":
                 verdict.violations += find_read_violations(
-                    read, groups.get(("mount_write", path), []))
-            elif kind == "mount_read_log":
+                    read, groups.get((f"{interface}_write", path), []))
+            elif kind == f"{interface}_read_log":
                 verdict.violations += find_log_violations(
-                    read, groups.get(("mount_append", path), []))
+                    read, groups.get((f"{interface}_append", path), []))
     return verdict

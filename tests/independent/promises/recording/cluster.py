@@ -53,7 +53,7 @@ class Cluster:
         self._options = options
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
 
-    def __enter__(self) -> "Cluster":
+    def create_directory(self) -> None:
         program = self.program_prefixes[1] + "ridgeway"
         try:
             run_command("cluster", "start", "--directory", self.directory, *self._options,
@@ -61,6 +61,10 @@ class Cluster:
                         program=program)
         finally:
             run_command("cluster", "stop", "--directory", self.directory, program=program)
+
+    def __enter__(self) -> "Cluster":
+        if not self.config.exists():
+            self.create_directory()
         self.start_nodes(self.nodes)
         return self
 

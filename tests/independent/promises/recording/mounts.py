@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Iterator
+from typing import Any, Iterator
 
 from ..checking.mounts import MOUNTED_ROOT
 from .client import generate_token
@@ -18,6 +18,7 @@ from .workers import Worker
 FILE_COUNT = 2
 LINE_COUNT = 1000
 LOG_NAME = "log"
+STORE_NAME = "objects"
 
 
 def list_mount_points(context: Context) -> list[Path]:
@@ -35,12 +36,16 @@ def write_file(context: Context, index: int, sequence: int) -> None:
             written_path.replace(path)
 
 
+def describe_lines(text: str) -> dict[str, Any]:
+    """The checker compares `expected_line_count` only for a file that is overwritten."""
+    lines = text.splitlines()
+    return {"line_count": len(lines), "lines": list(dict.fromkeys(lines)),
+            "expected_line_count": LINE_COUNT}
+
+
 def read_lines(context: Context, kind: str, name: str) -> None:
     with context.record_call(kind, name, workload="mount") as operation:
-        lines = (list_mount_points(context)[1] / name).read_text().splitlines()
-        operation.details = {"line_count": len(lines), "lines": list(dict.fromkeys(lines))}
-        if kind == "mount_read":
-            operation.details["expected_line_count"] = LINE_COUNT
+        operation.details = describe_lines((list_mount_points(context)[1] / name).read_text())
 
 
 def run_mount_writer(context: Context) -> None:
@@ -82,7 +87,7 @@ def mount_directory(context: Context) -> Iterator[None]:
             mount_point.mkdir()
             context.cluster.run_command(
                 "mount", mount_point, "--root", MOUNTED_ROOT, "--timeout", TIMEOUT_S,
-                "--object-store", context.directory / "objects")
+                "--object-store", context.directory / STORE_NAME)
             stack.callback(subprocess.check_call, ["umount", "--lazy", mount_point])
         for index in range(FILE_COUNT):
             write_file(context, index, 0)

@@ -35,6 +35,7 @@ from .root_changes import record_root_changes
 from .sessions import record_fsspec_without_majority, record_key_rotation, record_paused_seeds
 from .tree_workload import create_trees
 from .workers import list_process_workers, run_workers
+from .writer_scenario import record_writer_scenario
 
 CLUSTER_SIZE = 5
 MAX_CLUSTER_SIZE = 7
@@ -136,7 +137,8 @@ def record_feature_scenario(context: Context, network: PrivateNetwork, _: float,
 
 
 SCENARIOS: dict[str, Callable[[Context, PrivateNetwork, float, int], None]] = {
-    "core": record_core_scenario, "features": record_feature_scenario, **LOADED_SCENARIOS}
+    "core": record_core_scenario, "features": record_feature_scenario,
+    "writers": record_writer_scenario, **LOADED_SCENARIOS}
 
 
 def record_history(directory: Path, cores: list[int], spare_cores: list[int], duration_s: float,
