@@ -209,16 +209,12 @@ def test_backup_with_a_file_of_a_killed_restore_is_refused_after_its_delivery(cr
 
 def stop_within_a_batch(process, client):
     """Lets the stopped restore `process` advance until it has sent only a part of a batch."""
-    while process.poll() is None:
+    while True:
         time.sleep(0.5)  # The node applies the creates that it has received.
         file_count = client.get_disk_usage("/").file_count
         if 0 < file_count % BATCH_FILE_COUNT <= BATCH_FILE_COUNT * 3 // 4:
             return
-        process.send_signal(signal.SIGCONT)
-        while process.poll() is None and client.get_disk_usage("/").file_count == file_count:
-            pass
-        process.send_signal(signal.SIGSTOP)
-    pytest.fail("the restore has ended without a stop within a batch")
+        process.advance_until(lambda: client.get_disk_usage("/").file_count != file_count)
 
 
 @contextlib.contextmanager

@@ -12,6 +12,7 @@ import ridgeway
 
 from disaster import Disaster
 from local_cluster import get_clock_environment, get_program_path, run_program, wait_until
+from stepped_command import SteppedCommand
 from test_garbage import create_files, drain_garbage
 
 DELAY_S = 3600
@@ -39,12 +40,15 @@ def assert_each_object_is_live_or_delivered(cluster, client, objects):
 
 def signal_after_first_file(cluster, client, restore, signal_number):
     """Starts the command `restore`, and returns its process."""
-    process = start_command(cluster, *restore)
-    while process.poll() is None:
+    def has_first_file():
         with contextlib.suppress(FileNotFoundError):
-            if list(client.list("/team/data", limit=1)):
-                break
-    process.send_signal(signal_number)
+            return list(client.list("/team/data", limit=1))
+
+    process = SteppedCommand(cluster, *restore)
+    process.advance_until(has_first_file)
+    if signal_number != signal.SIGSTOP:
+        process.send_signal(signal_number)
+        process.send_signal(signal.SIGCONT)
     return process
 
 

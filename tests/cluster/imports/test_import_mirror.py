@@ -2,12 +2,12 @@
 
 import json
 import signal
-import subprocess
 
 import pytest
 import ridgeway
 
-from local_cluster import get_program_path, wait_until
+from local_cluster import wait_until
+from stepped_command import SteppedCommand
 
 END_MARKER = (9, 9)
 
@@ -94,12 +94,10 @@ def test_killed_mirror_frees_no_location_of_its_input(cluster, client, directory
 
     for has_phase_started in (lambda: count_files(f"{directory}/new") > 0,
                               lambda: count_files(f"{directory}/old") < count):
-        with subprocess.Popen([get_program_path("ridgeway"), "--config", cluster.config_path,
-                               *arguments]) as process:
-            while process.poll() is None and not has_phase_started():
-                pass
+        with SteppedCommand(cluster, *arguments, "--timeout=120") as process:
+            process.advance_until(has_phase_started)
             process.kill()
-        assert process.returncode in (0, -signal.SIGKILL)
+        assert process.returncode == -signal.SIGKILL
     cluster.run(*arguments)
     assert [entry.name for entry in client.list(directory)] == ["new"]
     assert count_files(f"{directory}/new") == count

@@ -7,8 +7,8 @@ import pytest
 import ridgeway
 
 from local_cluster import run_program
+from stepped_command import SteppedCommand
 from test_garbage import create_files, drain_garbage
-from test_restore_safety import start_command
 
 FILES = {f"/m/d/{number}": number for number in range(10)}
 
@@ -161,12 +161,10 @@ def test_mirror_keeps_what_its_plan_has_not_counted(cluster, client, tmp_path):
     create_files(client, "/staging", range(100, 110))
     paths = [f"/m/new/{number}" for number in range(100_000)]
     (tmp_path / "input.csv").write_text("\n".join(["path", *paths, ""]))
-    process = start_command(cluster, "import", tmp_path / "input.csv", "--mirror", "/m",
-                            "--expected-count", str(len(paths)), "--threads=1", "--timeout=120")
+    process = SteppedCommand(cluster, "import", tmp_path / "input.csv", "--mirror", "/m",
+                             "--expected-count", str(len(paths)), "--threads=1", "--timeout=120")
     try:
-        while client.lookup_many(["/m/new"]) == [None]:
-            assert process.poll() is None
-        process.send_signal(signal.SIGSTOP)
+        process.advance_until(lambda: client.lookup_many(["/m/new"]) != [None])
         assert client.get_disk_usage("/m/new").file_count < len(paths)
         client.rename("/staging", "/m/published")
         client.update("/m/d/1", size=2)
