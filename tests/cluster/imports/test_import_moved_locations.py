@@ -89,13 +89,18 @@ def test_sweep_frees_no_location_of_a_failed_line(cluster, client):
 
 @pytest.mark.parametrize("file_count", [2, 30])
 @pytest.mark.parametrize("has_admin_role", [False, True])
-def test_files_exchange_their_locations(cluster, client, tmp_path, file_count, has_admin_role):
+@pytest.mark.parametrize("delay_s", [0, 3600])
+def test_files_exchange_their_locations(cluster, client, tmp_path, file_count, has_admin_role,
+                                        delay_s):
+    cluster.run("garbage", "enable", "--delay", delay_s)
     expected_objects = get_objects(client) | make_rotation(file_count)
     config_path = (cluster.config_path if has_admin_role
                    else cluster.issue_config(tmp_path, "owner", "--write", "/data"))
-    update_files(cluster, make_rotation(file_count), "--config", config_path)
-    assert get_objects(client) == expected_objects
+    for _ in range(2):
+        update_files(cluster, make_rotation(file_count), "--config", config_path)
+        assert get_objects(client) == expected_objects
     assert len(list(client.list("/data"))) == 30
+    cluster.run("garbage", "enable", "--delay", 0)
     assert drain_garbage(cluster, client) == []
 
 
