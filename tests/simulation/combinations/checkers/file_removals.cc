@@ -24,8 +24,10 @@ class FileRemovalChecker final : public Feature {
       if (command.HasArgument("--mirror")) RecordMirror(command);
     });
     world_.command_ended.Subscribe([this](const CommandRecord& command) {
-      if (command.HasArgument("--mirror") && command.has_succeeded())
-        mirrors_.erase(command.start_time);
+      const auto mirror = mirrors_.find(command.start_time);
+      if (!command.HasArgument("--mirror") || mirror == mirrors_.end()) return;
+      mirror->second.end_time = Now();
+      if (command.has_succeeded()) mirrors_.erase(mirror);
     });
     world_.clients().call_ended.Subscribe([this](const CallRecord& call) {
       if (call.operation == "clone" && !call.status.ok())
@@ -37,6 +39,7 @@ class FileRemovalChecker final : public Feature {
   struct Mirror {
     std::string directory;
     std::set<std::string> input_paths;
+    TimePoint end_time = TimePoint::max();
   };
 
   void RecordMirror(const CommandRecord& command) {
@@ -46,9 +49,12 @@ class FileRemovalChecker final : public Feature {
       mirror.input_paths.insert(nlohmann::json::parse(line).at("path").get<std::string>());
   }
 
-  bool MayMirrorRemove(const std::string& path) const {
+  // A mirror removes only files that it has seen.
+  bool MayMirrorRemove(EntryId id, const std::string& path) const {
     return std::ranges::any_of(mirrors_, [&](const auto& item) {
-      return HasPathPrefix(path, item.second.directory) && !item.second.input_paths.contains(path);
+      const Mirror& mirror = item.second;
+      return HasPathPrefix(path, mirror.directory) && !mirror.input_paths.contains(path) &&
+             creation_times_.at(id) <= mirror.end_time;
     });
   }
 
@@ -69,10 +75,11 @@ class FileRemovalChecker final : public Feature {
   }
 
   void CheckRemovals(const ShardView& before, const ShardView& after) {
+    for (const EntryId id : after.changed_ids) creation_times_.try_emplace(id, Now());
     if (before.is_offline() || before.incarnation() != after.incarnation()) return;
     for (const auto& [id, entry] : before.SelectEntries(after.changed_ids)) {
       if (entry.is_directory || after.entries.contains(id) || IsTrashPath(entry.path) ||
-          world_.observer().HasCopyOf(id) || MayMirrorRemove(entry.path) ||
+          world_.observer().HasCopyOf(id) || MayMirrorRemove(id, entry.path) ||
           std::ranges::any_of(doubtful_destinations_,
                               [&path = entry.path](const std::string& destination) {
                                 return IsStagedFor(destination, path);
@@ -91,6 +98,7 @@ class FileRemovalChecker final : public Feature {
   // Of the clones that may have failed or been killed, whose removals can arrive at any later time.
   std::set<std::string> doubtful_destinations_;
   std::map<TimePoint, Mirror> mirrors_;  // Likewise, by their start times.
+  std::map<EntryId, TimePoint> creation_times_;
 };
 
 const FeatureRegistration<FileRemovalChecker> kRegistration("check_file_removals", 1);
