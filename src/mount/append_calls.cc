@@ -17,6 +17,9 @@ constexpr Duration kMaxCpuTimeBetweenRequests = 20ms;
 constexpr Duration kPollInterval = 1ms;
 constexpr size_t kMaxAppendingThreadCount = 16384;
 
+constexpr Duration kMaxDrainTime = 100ms;
+constexpr Duration kMinIdleTime = 3ms;
+
 }  // namespace
 
 // All threads of other PID namespaces have the id 0, but the kernel serializes one node's writes.
@@ -88,6 +91,19 @@ Async<Status> FileSystem::DetectAppendEnd(NodePointer node, ThreadId thread, con
     co_await AwaitCallback<bool>(
         [&](auto done) { loop_.StartTimer(kPollInterval, [done] { done(true); }); });
   }
+}
+
+// Delays a reply with attributes that the kernel will ignore, because it overlaps an append. Its
+// caller may be another appender, and continuous appends would keep the size of discarded bytes.
+Async<Status> FileSystem::DrainAppends(NodePointer node) {
+  const TimePoint started_at = loop_.Now();
+  while (node->file && node->file->size_exceeded_at && loop_.Now() - started_at < kMaxDrainTime &&
+         (node->file->pending_append_count > 0 ||
+          loop_.Now() - *node->file->size_exceeded_at < kMinIdleTime)) {
+    co_await AwaitCallback<bool>(
+        [&](auto done) { loop_.StartTimer(kPollInterval, [done] { done(true); }); });
+  }
+  co_return Status();
 }
 
 }  // namespace ridgeway::mount

@@ -274,6 +274,7 @@ class FileSystem {
   std::shared_ptr<AppendCall> JoinAppendCall(const Handle& handle, const WriteRequest& request);
   // Requires that the caller holds no lock. `caller` may be null.
   Async<Status> DetectAppendEnd(NodePointer node, ThreadId thread, const Handle* caller);
+  Async<Status> DrainAppends(NodePointer node);
 
   // publication.cc. All require the node's lock.
   Async<Status> Publish(NodePointer node,

@@ -97,6 +97,12 @@ struct OpenFile {
     return is_refused && std::ranges::none_of(writers, &Handle::has_changes);
   }
 
+  // For a reply with attributes. Returns false if the kernel will keep a size that is too large.
+  bool ConfirmSizeCorrection() {
+    if (pending_append_count == 0) size_exceeded_at.reset();
+    return !size_exceeded_at;
+  }
+
   // A rename fails only while a descriptor that has lost changes is open.
   void ClearRenameErrorUnlessWriterFailed() {
     if (std::ranges::all_of(writers, &Status::ok, &Handle::error)) rename_error = Status();
@@ -121,6 +127,10 @@ struct OpenFile {
   // Its changes were published after another client's. The draft is then a private view without
   // that client's bytes, is never committed itself, and takes only appends.
   bool has_diverged = false;
+
+  uint32_t pending_append_count = 0;
+  // The last time at which an append was in progress while the kernel's size exceeded the draft's.
+  std::optional<TimePoint> size_exceeded_at;
 
   // These two are reset when no handle remains that could have a writable mapping.
   bool is_mapped = false;  // The kernel has sent pages of a shared mapping.

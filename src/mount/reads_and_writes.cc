@@ -14,6 +14,10 @@ namespace {
 // invalidation. That page has no valid bytes.
 constexpr Duration kMaxInvalidationWait = 50ms;
 
+// The kernel takes a smaller size only while no append is in progress. Until then, it would pad a
+// short read with zeros, and return those.
+constexpr Duration kMaxSizeCorrectionDelay = 100ms;
+
 constexpr uint64_t kBlockBytes = 4096;  // It divides the size of a page.
 
 void SetBlocksStored(OpenFile& file, const WriteRequest& request, bool is_stored) {
@@ -45,6 +49,14 @@ Async<Status> FileSystem::Read(HandleId handle_id, uint64_t offset, size_t byte_
                  QuoteText(calls_.GetPath(Target(node))), offset);
     co_return Status(ErrorCode::kIoError);
   }
+  if (const OpenFile& file = *node->file;
+      file.size_exceeded_at && offset + byte_count > file.draft.size() &&
+      (file.pending_append_count > 0 ||
+       loop_.Now() - *file.size_exceeded_at < kMaxSizeCorrectionDelay)) {
+    spdlog::warn("cannot read the end of {}, because the kernel has the size of discarded bytes",
+                 QuoteText(calls_.GetPath(Target(node))));
+    co_return Status(ErrorCode::kIoError);
+  }
   Status status = co_await ReadDraft(*node->file, offset, byte_count, deliver);
   if (status.ok()) co_return status;
 
@@ -62,8 +74,18 @@ Async<Status> FileSystem::Write(HandleId handle_id, WriteRequest request) {
   Handle& handle = handles_.at(handle_id);
   const std::shared_ptr<AppendCall> call =
       request.is_append ? JoinAppendCall(handle, request) : nullptr;
+  OpenFile& file = *handle.node->file;
+  if (call) {
+    ++file.pending_append_count;
+    file.size_exceeded_at.reset();
+    if (handle.node->has_stale_size && request.offset > file.draft.size()) {
+      file.size_exceeded_at = loop_.Now();
+    }
+  }
   const Status status = co_await WriteAndInvalidate(handle, request, call);
   if (call) {
+    --file.pending_append_count;
+    if (file.size_exceeded_at) file.size_exceeded_at = loop_.Now();
     ++call->reply_count;
     call->replied_at = loop_.Now();
     call->has_ended |= !status.ok();

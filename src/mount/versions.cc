@@ -131,6 +131,8 @@ void FileSystem::DiscardDraft(Node& node, const Status& error) {
   // A log can be rotated without its last lines.
   const bool is_log = file.change_kind == ChangeKind::kAppends && file.published_size > 0;
   if (!is_log) file.rename_error = error;
+  if (file.pending_append_count > 0 && !node.lock_waiters.empty())
+    file.size_exceeded_at = loop_.Now();
   if (file.has_diverged) {
     file.draft.DropTail(file.published_size);
   } else if (file.draft.is_detached()) {

@@ -135,3 +135,15 @@ def test_query_returns_the_holder_and_its_merged_range(mount, open_in_process):
                             struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
     assert struct.unpack(FLOCK_FORMAT, result) == (
         fcntl.F_RDLCK, os.SEEK_SET, 10, 10, holder.process.pid)
+
+
+@pytest.mark.xfail(strict=True, reason="the kernel keeps a directory's locks in its inode")
+def test_lock_of_a_directory_outlives_another_hosts_rename(mount, other_mount):
+    (mount / "staging/cache").mkdir(parents=True)
+    with ExitStack() as stack:
+        stack.callback(os.close, first := os.open(mount / "staging/cache", os.O_RDONLY))
+        fcntl.flock(first, fcntl.LOCK_EX)
+        os.rename(other_mount / "staging", other_mount / "final")
+        stack.callback(os.close, second := os.open(mount / "final/cache", os.O_RDONLY))
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB)

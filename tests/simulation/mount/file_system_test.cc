@@ -383,6 +383,24 @@ TEST(FileSystemTest, RebasedPublicationLocksItsObjectUntilTheUpdate) {
   EXPECT_EQ(store.unlocked_confirmation_count, 0u);
 }
 
+TEST(FileSystemTest, ReadIsNotShortWhileAnAppendKeepsTheSizeOfDiscardedBytes) {
+  Scenario scenario;
+  scenario.Create("/log");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store, Options(), 300ms);
+  const HandleId reader = mount.OpenFile("log", kReadOnly);
+  const HandleId first = mount.OpenFile("log", kAppendOnly);
+  const HandleId second = mount.OpenFile("log", kAppendOnly);
+  ASSERT_TRUE(mount.Run(mount->Write(first, {0, "lost", true})).ok());
+  DropRequests(scenario, 1);
+  ASSERT_FALSE(mount.Run(mount->Close(first)).ok());
+  EXPECT_EQ(mount.ReadHandle(reader), "");
+  ASSERT_TRUE(mount.Run(mount->Write(second, {4, "a", true})).ok());
+  EXPECT_EQ(mount.Run(mount->Read(reader, 0, 4096, [](auto) {})).code(), ErrorCode::kIoError);
+  ASSERT_TRUE(mount.Run(mount->Write(second, {1, "b", true})).ok());
+  EXPECT_EQ(mount.ReadHandle(reader), "ab");
+}
+
 // Short timeouts give many unknown outcomes, after which the mount must keep its object.
 TEST(FileSystemTest, AppendsOfThreeHostsAppearOnceUnderFaults) {
   int timeout_count = 0;
