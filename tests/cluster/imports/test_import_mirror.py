@@ -66,7 +66,13 @@ def test_mirror_converges_and_frees_only_what_its_input_lacks(cluster, client, d
         make_file("/to_link", link_target="b"), make_file("/from_link", 10),
         make_file("/retargeted", link_target="b"), make_file("/chmod", 8, mode=0o644),
         make_directory("/directory", mtime_ns=2, gid=2)]
+    # Without a delay, a verification would drop a wrongly queued location before the count.
+    cluster.run("garbage", "enable", "--delay", 3600)
+    former_count = cluster.run_json("garbage", "status")["location_count"]
     summary = json.loads(import_lines(cluster, directory, lines, "--mirror", directory).stdout)
+    queued_count = cluster.run_json("garbage", "status")["location_count"] - former_count
+    cluster.run("garbage", "enable", "--delay", 0)
+    assert queued_count == 3
     assert (summary["updated_file_count"], summary["removed_count"]) == (2, 9)
     assert cluster.export_entries(directory) == {
         directory + line["path"]: line | {"path": directory + line["path"]} for line in lines}
