@@ -127,6 +127,9 @@ with one more write, if the source is over a second old. A first `rsync -a` or `
 | An immutable inode | `FUSE_ATTR_IMMUTABLE` was found only in proposed patches, and the error would be `EPERM` |
 | Never cache sealed entries, and read the caller's system call from `/proc` | It would slow down the datasets, which are read most |
 
+A later trial dropped `default_permissions`, which the first option needs, and which a mount of root without `--allow-other` could seemingly spare. Four of nine related tests failed: `open` no longer
+returned the outcome of its create, so `O_EXCL` did not exclude another host. A late reply to each create would repair that, at the cost above, and would leave the mounts of training hosts as they are.
+
 ## Cost
 
 `scripts/measure-mount --files 300 --large-mib 128`, and loops of one process. The mounts of 0.3.0 and of this change alternated six times on one cluster: three times with the store on ext4, and three on tmpfs. All had
