@@ -23,3 +23,15 @@ The evidence, in the order of use:
 The last is a clock, so a writer that stalls for that long between two requests can still be torn by a concurrent `close` and another host's append. The wait holds no lock.
 
 A `close` by the writing thread waits for nothing, unless the mount cannot see its id.
+
+## Cost
+
+Median latencies of three alternating runs on a busy host, whose equal runs differ by up to a factor of two.
+
+| | Before | Now |
+| --- | --- | --- |
+| `open`, an append of 101 bytes, `close` | 12.6, 12.9, 14.5 ms | 15.2, 16.4, 14.0 ms |
+| One such `write` | 61, 35, 32 µs | 66, 82, 36 µs |
+| A `write`, and a `close` in another thread | 13.0, 15.5, 11.8 ms | 10.7, 18.1, 13.3 ms |
+| The first row, with the mount in its own PID namespace | 12.2, 11.8, 13.6 ms | 16.3, 22.4, 17.2 ms |
+| The same with 200 kB | 15, 10, 18 ms | 261, 264, 267 ms |
