@@ -40,6 +40,9 @@ class HostContext {
   // The sum of ReplicaSnapshots::GetReservedBytes.
   virtual uint64_t GetReservedStateBytes() const = 0;
 
+  // The sum of ReplicaSnapshots::GetReplayExcessBytes.
+  virtual uint64_t GetReplayExcessBytes() const = 0;
+
   // Stops the host for good, and tells the handler.
   virtual void Fail(const Status& error) = 0;
 

@@ -502,10 +502,12 @@ uint64_t ReplicaSnapshots::GetReservedBytes() const {
 }
 
 bool ReplicaSnapshots::HasMemoryForState(uint64_t state_bytes) const {
-  const uint64_t other_bytes = host_.GetReservedStateBytes() - GetReservedBytes();
   // The lower limit waits for a leader to shrink the state, and a repair may have to precede one.
   const bool is_repair =
       state_.conditions.needs_snapshot && !is_suspended_ && state_.leader == kNoNode;
+  uint64_t other_bytes = host_.GetReservedStateBytes() - GetReservedBytes();
+  // A restart needs the memory that other replicas have freed, until their next snapshots.
+  if (!is_repair) other_bytes += host_.GetReplayExcessBytes() - GetReplayExcessBytes();
   const uint64_t max_bytes =
       std::min(host_.options.max_state_bytes, is_repair ? UINT64_MAX : host_.max_state_bytes);
   if (state_bytes <= GetReservedBytes() || other_bytes + state_bytes <= max_bytes) {

@@ -158,6 +158,44 @@ TEST_F(ReplayMemoryTest, RemovedTreeKeepsItsMemoryUntilTheSnapshot) {
   while (++index < kFileCount) ASSERT_EQ(create_file(index), kOk);
 }
 
+// A crash after the reception would leave two snapshot files that do not fit together.
+TEST_F(ReplayMemoryTest, ReceptionWaitsForTheSnapshotAfterARemoval) {
+  min_snapshot_log_bytes = 4 << 10;
+  RestartNodes();
+  ASSERT_TRUE(test_.cluster().WaitUntilSettled());
+  const size_t node_index = ListNodesOfFirstShard()[0];
+  const auto get_members = [&]() -> const auto& {
+    return test_.cluster().FindMember(node_index)->replicas().members();
+  };
+  const ShardId other_shard = get_members().rbegin()->first;
+  test_.MkdirOnShard("/other", other_shard);
+  ASSERT_EQ(CreateLargeFiles("/tree", 1200), 0);
+  const uint64_t tree_bytes = test_.FindLeaderState(kFirstShard)->GetBytes();
+  test_.cluster().GetMachine(node_index).Kill();
+  ASSERT_EQ(CreateLargeFiles("/other/tree", 1200), 0);
+  test_.simulator().RunFor(30s);
+  max_state_bytes = tree_bytes * 3 / 2;
+  test_.cluster().StartNode(node_index);
+  test_.simulator().RunFor(5s);
+  const auto get_refused_bytes = [&] {
+    const auto groups =
+        test_.cluster().FindMember(node_index)->replicas().host().GetGroupStatuses();
+    return std::ranges::find(groups, other_shard, &raft::GroupStatus::group)->refused_state_bytes;
+  };
+  ASSERT_GT(get_refused_bytes(), 0);
+
+  auto& conditions = test_.cluster().GetMachine(node_index).GetDisk().GetConditions();
+  conditions.is_device_locked = true;
+  ASSERT_EQ(test_.Wait(test_.StartRemoveTree("/tree")), kOk);
+  test_.simulator().RunFor(20s);
+  ASSERT_LT(get_members().at(kFirstShard)->replica->state().GetBytes(), tree_bytes / 4);
+  EXPECT_GT(get_refused_bytes(), 0);
+
+  conditions.is_device_locked = false;
+  test_.simulator().RunFor(20s);
+  EXPECT_GT(get_members().at(other_shard)->replica->state().GetBytes(), tree_bytes / 2);
+}
+
 class FiveReplicaReplayTest : public ReplayMemoryTest {
  protected:
   FiveReplicaReplayTest() : ReplayMemoryTest(/*replica_count=*/5) {}
