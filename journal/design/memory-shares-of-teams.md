@@ -27,7 +27,7 @@ A large tree that a user removed by mistake, and the latest large tree of a loop
 | The largest holder first | A mistaken removal goes before the old checkpoints of any smaller holder |
 | The tree with the most later trash of its own team | A loop with one large tree at a time displaces all small trees of others |
 | Add what a team has lost to purges | It needs a history that a restart loses, and leaves a busy team no trash at all |
-| **Oldest first among those with at least half of the largest share** | Chosen. A loop spares up to a third of the trash, and a mistaken removal goes early only above two thirds |
+| **Oldest first among those with at least half of the largest share** | Chosen. A loop spares up to a third of the trash. A mistaken removal goes early only above two thirds, which [needed a further rule](../bugs/purge-order-takes-new-trees.md) for many holders |
 
 The first three were rejected without being built. The same selection serves the limit of 4,096 trash partitions.
 

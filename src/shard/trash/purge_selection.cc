@@ -11,6 +11,10 @@ constexpr size_t kMaxVisitedCount = 4096;
 // Among holders within this factor of the largest one, the age decides. With a factor of 1, a
 // mistaken removal of a large tree would be purged before all old trees of a smaller holder.
 constexpr uint64_t kShareFactor = 2;
+// The search for an owner's largest tree covers this many of its latest ones.
+constexpr size_t kRecentTreeCount = 16;
+// Trees that free less than this fraction of a margin do not restore it.
+constexpr uint64_t kMinMarginDivisor = 8;
 
 struct Candidate {
   TrashId id;
@@ -21,6 +25,7 @@ struct Candidate {
 struct Share {
   uint64_t held_bytes = 0;
   uint64_t min_bytes = 0;  // Below this it is spared, until the next pass.
+  uint64_t max_tree_bytes = 0;
 
   void Deduct(uint64_t byte_count) { held_bytes -= std::min(held_bytes, byte_count); }
   bool IsSpared() const { return held_bytes < min_bytes; }
@@ -50,6 +55,7 @@ class TreeSelector {
         cursor.next_id = std::min(cursor.next_id.value_or(oldest_id), oldest_id);
       }
     }
+    for (const PurgeSource& source : sources_) MeasureTrees(*source.contents);
     for (const PurgeSource& source : sources_) {
       if (source.garbage == nullptr) continue;
       for (const auto& [quota, garbage_bytes] : source.garbage->ListQuotaBytes()) {
@@ -73,20 +79,54 @@ class TreeSelector {
   }
 
  private:
+  void MeasureTrees(const TrashContents& contents) {
+    trash_bytes_ += contents.total().memory_bytes;
+    for (const auto& [owner, trees] : contents.owners()) {
+      OwnerCursor& cursor = cursors_.at(owner);
+      auto id = trees.ids.rbegin();
+      for (size_t count = std::min(trees.ids.size(), kRecentTreeCount); count > 0; --count, ++id) {
+        const uint64_t tree_bytes = SumTreeBytes(*id);
+        for (Share* share : {&cursor.share, cursor.quota_share}) {
+          share->max_tree_bytes = std::max(share->max_tree_bytes, tree_bytes);
+        }
+      }
+    }
+  }
+
+  uint64_t SumTreeBytes(TrashId id) const {
+    uint64_t tree_bytes = 0;
+    for (const PurgeSource& source : sources_) {
+      const TrashContents::TreeMap& trees = source.contents->trees();
+      if (const auto tree = trees.find(id); tree != trees.end()) {
+        tree_bytes += tree->second.usage.memory_bytes;
+      }
+    }
+    return tree_bytes;
+  }
+
+  // What `share` counts in the search for the largest one. A share that is mostly one tree may be a
+  // mistaken removal, so it spares no older tree of others unless it is most of the trash.
+  uint64_t GetRankedBytes(const Share& share) const {
+    const bool is_one_removal = share.held_bytes < kShareFactor * share.max_tree_bytes;
+    const bool dominates_trash =
+        share.max_tree_bytes > kShareFactor * (trash_bytes_ - share.max_tree_bytes);
+    return is_one_removal && !dominates_trash ? 0 : share.held_bytes;
+  }
+
   // Compares the remaining shares. Returns false if every owner with a tree is spared.
   bool StartPass() {
     uint64_t max_quota_bytes = 0;
     for (const auto& [quota, share] : quota_shares_) {
       if (quota != 0 && urgency_ == PurgeUrgency::kMargin) {
-        max_quota_bytes = std::max(max_quota_bytes, share.held_bytes);
+        max_quota_bytes = std::max(max_quota_bytes, GetRankedBytes(share));
       }
     }
     std::map<QuotaKey, uint64_t> max_credential_bytes;
     for (const auto& [owner, cursor] : cursors_) {
       if (!cursor.next_id) continue;
-      max_quota_bytes = std::max(max_quota_bytes, cursor.quota_share->held_bytes);
+      max_quota_bytes = std::max(max_quota_bytes, GetRankedBytes(*cursor.quota_share));
       uint64_t& max_bytes = max_credential_bytes[owner.quota];
-      max_bytes = std::max(max_bytes, cursor.share.held_bytes);
+      max_bytes = std::max(max_bytes, GetRankedBytes(cursor.share));
     }
     for (auto& [owner, cursor] : cursors_) {
       if (!cursor.next_id) continue;
@@ -121,6 +161,7 @@ class TreeSelector {
 
   const std::span<const PurgeSource> sources_;
   const PurgeUrgency urgency_;
+  uint64_t trash_bytes_ = 0;
   std::map<QuotaKey, Share> quota_shares_;
   std::map<TrashOwner, OwnerCursor> cursors_;
   std::set<std::pair<TrashId, TrashOwner>> queue_;  // The next tree of each owner in this pass.
@@ -137,7 +178,12 @@ std::vector<TrashId> SelectTreesToPurge(std::span<const PurgeSource> sources, ui
   uint64_t total_bytes = 0;
   for (size_t count = 0; count < kMaxVisitedCount && total_bytes < needed_bytes; ++count) {
     const std::optional<Candidate> tree = selector.VisitNextTree();
-    if (!tree) break;
+    if (!tree) {
+      if (urgency == PurgeUrgency::kMargin && total_bytes < needed_bytes / kMinMarginDivisor) {
+        return {};
+      }
+      break;
+    }
     if (!can_purge(tree->id)) continue;
     candidates.push_back(*tree);
     total_bytes += tree->freed_bytes;
