@@ -464,6 +464,8 @@ std::string ClusterMember::GetHealthProblem() const {
                : "the node was removed from the cluster; move its data directory aside to join "
                  "again";
   }
+  if (monitor_.load().certificate_expired())
+    return "the node's certificate has expired, so it accepts no connection; renew its credentials";
   for (const raft::GroupStatus& status : replicas_.host().GetGroupStatuses()) {
     if (status.is_blocked_as_copy) {
       return fmt::format("the replica of {} is an unverified copy; {}", GetGroupName(status.group),
@@ -534,11 +536,13 @@ void ClusterMember::CollectSnapshot(uint64_t after_sequence, SnapshotCallback do
                                    .reports = reports,
                                    .events = {events.events().begin(), events.events().end()}};
           snapshot.status.set_cluster_id(identity_.cluster().id());
-          route_collector_.Collect([snapshot = std::move(snapshot),
+          snapshot.route_count = copy_.route_table().GetRouteCount();
+          route_collector_.Collect(GetMaxPartitionListBytes(options_.memory_limit_bytes),
+                                   [snapshot = std::move(snapshot),
                                     done = std::move(done)](std::vector<pb::Route> routes) mutable {
-            snapshot.routes = std::move(routes);
-            done(std::move(snapshot));
-          });
+                                     snapshot.routes = std::move(routes);
+                                     done(std::move(snapshot));
+                                   });
         });
   };
   FetchEvents(caller_, call, kEventsTimeout, std::move(collect_reports));

@@ -33,6 +33,7 @@ struct ProcessUsage {
   // Of the event loop's thread. Both are 0 if the kernel does not count them.
   Duration loop_cpu_time{};
   Duration loop_core_wait_time{};
+  uint64_t http_bytes = 0;  // A part of `resident_bytes`, which is freed when the pages are closed.
 };
 
 struct NodeOptions {

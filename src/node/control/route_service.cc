@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/path.h"
+#include "node/control/cluster_snapshot.h"
 #include "node/dashboard/long_text.h"
 #include "routing/packed_locations.h"
 
@@ -88,10 +89,13 @@ pb::ControlReply ListRoutes(const MapCopy& copy, const pb::ListRoutesRequest& re
   return reply;
 }
 
-void RouteCollector::Collect(Callback done, std::vector<pb::Route> routes,
+void RouteCollector::Collect(uint64_t max_bytes, Callback done, std::vector<pb::Route> routes,
                              const pb::Route& last_route, size_t prefix_bytes) {
   constexpr size_t kMaxWholePrefixBytes = 256 << 10;
-  routes.reserve(copy_.route_table().GetRouteCount());
+  if (routes.empty()) {
+    routes.reserve(
+        std::min<uint64_t>(copy_.route_table().GetRouteCount(), max_bytes / kPartitionRowBytes));
+  }
   std::vector<pb::Route> page = copy_.route_table().GetRoutesAfter(last_route, kRoutePageBytes);
   if (page.empty()) return done(std::move(routes));
   pb::Route page_end = page.back();
@@ -99,11 +103,14 @@ void RouteCollector::Collect(Callback done, std::vector<pb::Route> routes,
     prefix_bytes += route.prefix().size();
     if (prefix_bytes > kMaxWholePrefixBytes)
       ShortenPath(route.prefix()).swap(*route.mutable_prefix());
+    const uint64_t route_bytes = kPartitionRowBytes + route.prefix().size();
+    if (route_bytes > max_bytes) return done(std::move(routes));
+    max_bytes -= route_bytes;
     routes.push_back(std::move(route));
   }
-  loop_.Yield(guard_.Wrap([this, done = std::move(done), routes = std::move(routes),
+  loop_.Yield(guard_.Wrap([this, max_bytes, done = std::move(done), routes = std::move(routes),
                            page_end = std::move(page_end), prefix_bytes]() mutable {
-    Collect(std::move(done), std::move(routes), page_end, prefix_bytes);
+    Collect(max_bytes, std::move(done), std::move(routes), page_end, prefix_bytes);
   }));
 }
 

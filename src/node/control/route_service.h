@@ -14,7 +14,7 @@ Result<pb::ControlReply> LocatePath(const MapCopy& copy, const Principal& princi
 
 pb::ControlReply ListRoutes(const MapCopy& copy, const pb::ListRoutesRequest& request);
 
-// Copies the whole route table, one page in each task of the loop.
+// Copies the route table, one page in each task of the loop.
 class RouteCollector {
  public:
   using Callback = absl::AnyInvocable<void(std::vector<pb::Route>)>;
@@ -22,9 +22,9 @@ class RouteCollector {
   RouteCollector(EventLoop& loop, const MapCopy& copy) : loop_(loop), copy_(copy) {}
 
   // Appends those after `last_route` to `routes`, whose prefixes had `prefix_bytes`. After the
-  // first 256 KiB, each prefix is the result of ShortenPath.
-  void Collect(Callback done, std::vector<pb::Route> routes = {}, const pb::Route& last_route = {},
-               size_t prefix_bytes = 0);
+  // first 256 KiB, each prefix is the result of ShortenPath. Omits the routes beyond `max_bytes`.
+  void Collect(uint64_t max_bytes, Callback done, std::vector<pb::Route> routes = {},
+               const pb::Route& last_route = {}, size_t prefix_bytes = 0);
 
  private:
   EventLoop& loop_;

@@ -20,6 +20,11 @@ namespace {
 
 // However many pages are open, the cluster is asked at most this often.
 constexpr Duration kMinRefreshInterval = 500ms;
+// Also covers the time for which the allocator keeps freed pages.
+constexpr Duration kIdleTimeout = 15s;
+// The data exists as a snapshot, as its JSON, and as the response that is being formatted.
+constexpr uint64_t kCopyCount = 3;
+constexpr uint64_t kMaxFirstEstimateBytes = 16 << 20;
 constexpr std::string_view kDataPath = "/dashboard.json";
 
 struct Asset {
@@ -70,8 +75,10 @@ bool IsLocalRequest(const HttpRequest& request) {
   return request.client.IsLoopback() && IsLoopbackHost(request.host);
 }
 
-Dashboard::Dashboard(SnapshotSource source, std::string_view secret)
-    : source_(std::move(source)), token_key_(DeriveToken(secret)) {}
+Dashboard::Dashboard(SnapshotSource source, std::string_view secret, uint64_t memory_limit_bytes)
+    : source_(std::move(source)),
+      token_key_(DeriveToken(secret)),
+      max_partition_bytes_(GetMaxPartitionListBytes(memory_limit_bytes)) {}
 
 std::string Dashboard::GetUrl(const Address& address) const {
   const std::string host =
@@ -132,12 +139,15 @@ HttpResponse Dashboard::ServeData(uint64_t after_sequence) {
   }
   if (!is_current_)
     return {503, "the node has not joined the cluster, or its event loop is stalled\n"};
-  return {200, FormatSnapshotJson(snapshot_, after_sequence), "application/json"};
+  return {200, AddEventsJson(snapshot_json_, events_, after_sequence), "application/json"};
 }
 
 // Releases `lock` while it waits for `source_`.
 void Dashboard::RefreshSnapshot(std::unique_lock<std::mutex>& lock) {
-  const uint64_t last_sequence = snapshot_.events.empty() ? 0 : snapshot_.events.back().sequence();
+  const uint64_t last_sequence = events_.empty() ? 0 : events_.back().sequence();
+  // The size of the first snapshot is unknown until it exists.
+  if (memory_bytes_ == 0)
+    memory_bytes_ = kCopyCount * std::min(max_partition_bytes_, kMaxFirstEstimateBytes);
   is_refreshing_ = true;
   lock.unlock();
   std::optional<ClusterSnapshot> snapshot = source_(last_sequence);
@@ -145,13 +155,25 @@ void Dashboard::RefreshSnapshot(std::unique_lock<std::mutex>& lock) {
   is_refreshing_ = false;
   refresh_time_ = std::chrono::steady_clock::now();
   is_current_ = snapshot.has_value();
-  if (!snapshot) return;
-  std::deque<pb::Event> events = std::move(snapshot_.events);
-  std::ranges::move(snapshot->events, std::back_inserter(events));
-  size_t tree_event_count = std::ranges::count_if(events, IsTreeEvent);
-  RemoveOldEvents(events, kMaxEventCount, tree_event_count);
-  snapshot_ = *std::move(snapshot);
-  snapshot_.events = std::move(events);
+  std::string().swap(snapshot_json_);
+  if (snapshot) {
+    std::ranges::move(snapshot->events, std::back_inserter(events_));
+    size_t tree_event_count = std::ranges::count_if(events_, IsTreeEvent);
+    RemoveOldEvents(events_, kMaxEventCount, tree_event_count);
+    snapshot_json_ = FormatSnapshotJson(*snapshot, max_partition_bytes_);
+  }
+  uint64_t data_bytes = snapshot_json_.size();
+  for (const pb::Event& event : events_) data_bytes += event.ByteSizeLong();
+  memory_bytes_ = kCopyCount * data_bytes;
+}
+
+void Dashboard::ReleaseIdleData(TimePoint now) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || memory_bytes_ == 0 || is_refreshing_ || now < refresh_time_ + kIdleTimeout) return;
+  is_current_ = false;
+  std::string().swap(snapshot_json_);
+  events_ = {};
+  memory_bytes_ = 0;
 }
 
 }  // namespace ridgeway

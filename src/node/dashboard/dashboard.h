@@ -28,7 +28,8 @@ class Dashboard {
   using SnapshotSource = std::function<std::optional<ClusterSnapshot>(uint64_t after_sequence)>;
 
   // The token is a hash of `secret`, so an open page still works after the node has restarted.
-  Dashboard(SnapshotSource source, std::string_view secret);
+  // A `memory_limit_bytes` of 0 means no limit.
+  Dashboard(SnapshotSource source, std::string_view secret, uint64_t memory_limit_bytes = 0);
 
   // Returns the page's URL for a server on `address`, with the key of its tokens as the fragment.
   // Only nodes may see that.
@@ -40,6 +41,12 @@ class Dashboard {
   void SetRevokedSerials(std::set<uint64_t> serials);
   void SetWallTime(Duration wall_time) { wall_time_s_ = wall_time / 1s; }
 
+  // An estimate of the most that it holds while pages are open, without the responses.
+  uint64_t memory_bytes() const { return memory_bytes_; }
+
+  // Frees the data if no page has requested it lately. Does not block.
+  void ReleaseIdleData(TimePoint now);
+
   // Returns nothing if the path is not one of the dashboard's.
   std::optional<HttpResponse> Serve(const HttpRequest& request);
 
@@ -50,7 +57,9 @@ class Dashboard {
 
   const SnapshotSource source_;
   const std::string token_key_;
+  const uint64_t max_partition_bytes_;
   std::atomic<int64_t> wall_time_s_ = 0;
+  std::atomic<uint64_t> memory_bytes_ = 0;
 
   std::mutex revocation_mutex_;  // The event loop takes it, and must not wait for `mutex_`.
   std::set<uint64_t> revoked_serials_;
@@ -58,8 +67,9 @@ class Dashboard {
   std::mutex mutex_;
   bool is_refreshing_ = false;
   TimePoint refresh_time_;
-  bool is_current_ = false;   // The last refresh succeeded.
-  ClusterSnapshot snapshot_;  // Keeps the events of earlier snapshots too.
+  bool is_current_ = false;  // The last refresh succeeded.
+  std::string snapshot_json_;
+  std::deque<pb::Event> events_;  // Of all snapshots.
 };
 
 }  // namespace ridgeway

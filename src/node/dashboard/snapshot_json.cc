@@ -1,5 +1,7 @@
 #include "node/dashboard/snapshot_json.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -29,6 +31,17 @@ using ShardPartitions = std::map<std::pair<EntryId, NameHash>, PartitionRow>;
 std::string EscapePath(std::string_view path) {
   const std::string quoted = QuoteText(path);
   return quoted.substr(1, quoted.size() - 2);
+}
+
+std::string FormatJson(const Json& value) {
+  return value.dump(/*indent=*/-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
+}
+
+// A tree of Json takes several times the size of its text, so long lists are formatted row by row.
+// `text` ends inside an array.
+void AppendRow(const Json& row, std::string& text) {
+  if (!text.ends_with('[')) text += ',';
+  text += FormatJson(row);
 }
 
 std::map<ShardId, ShardPartitions> JoinRoutesAndLoads(const ClusterSnapshot& snapshot) {
@@ -67,23 +80,27 @@ Json ConvertEntryCount(const pb::GroupStatus& shard, uint64_t entry_count) {
   return shard.has_summary() ? Json(entry_count) : Json();
 }
 
-Json ListPartitions(const ClusterSnapshot& snapshot) {
+// Appends rows to the array in `text` until it has `max_bytes`. Returns their number.
+size_t AppendPartitions(const ClusterSnapshot& snapshot, uint64_t max_bytes, std::string& text) {
   std::map<ShardId, ShardPartitions> shards = JoinRoutesAndLoads(snapshot);
-  Json list = Json::array();
+  size_t row_count = 0;
   for (const pb::GroupStatus& shard : snapshot.status.shards()) {
     const ShardPartitions& partitions = shards[shard.id()];
     const uint64_t estimate = EstimateUnmeasuredEntryCount(shard, partitions);
     for (const auto& [key, row] : partitions) {
-      list.push_back({{"path", EscapePath(row.route->prefix())},
-                      {"first_hash", row.route->first_hash()},
-                      {"last_hash", row.route->last_hash()},
-                      {"shard", shard.id()},
-                      {"entry_count", ConvertEntryCount(shard, row.entry_count.value_or(estimate))},
-                      {"is_measured", row.entry_count.has_value()},
-                      {"cpu", row.cpu}});
+      if (text.size() >= max_bytes) return row_count;
+      AppendRow({{"path", EscapePath(row.route->prefix())},
+                 {"first_hash", row.route->first_hash()},
+                 {"last_hash", row.route->last_hash()},
+                 {"shard", shard.id()},
+                 {"entry_count", ConvertEntryCount(shard, row.entry_count.value_or(estimate))},
+                 {"is_measured", row.entry_count.has_value()},
+                 {"cpu", row.cpu}},
+                text);
+      ++row_count;
     }
   }
-  return list;
+  return row_count;
 }
 
 Json ListNodes(const pb::StatusReply& status) {
@@ -160,43 +177,55 @@ Json ListHotDirectories(const ClusterSnapshot& snapshot) {
   return list;
 }
 
-Json ListEvents(const std::deque<pb::Event>& events, uint64_t after_sequence) {
-  Json list = Json::array();
-  for (const pb::Event& event : events) {
-    if (event.sequence() <= after_sequence) continue;
-    list.push_back({{"sequence", event.sequence()},
-                    {"wall_time_us", event.wall_time_us()},
-                    {"kind", event.kind()},
-                    {"description", event.description()},
-                    {"credential", event.credential().empty() ? "" : QuoteText(event.credential())},
-                    {"reason", event.reason()}});
-  }
-  return list;
-}
-
 }  // namespace
 
-std::string FormatSnapshotJson(const ClusterSnapshot& snapshot, uint64_t after_sequence) {
+std::string AddEventsJson(std::string_view snapshot_json, const std::deque<pb::Event>& events,
+                          uint64_t after_sequence) {
+  std::string text = R"({"events":[)";
+  for (const pb::Event& event : events) {
+    if (event.sequence() <= after_sequence) continue;
+    AppendRow({{"sequence", event.sequence()},
+               {"wall_time_us", event.wall_time_us()},
+               {"kind", event.kind()},
+               {"description", event.description()},
+               {"credential", event.credential().empty() ? "" : QuoteText(event.credential())},
+               {"reason", event.reason()}},
+              text);
+  }
+  return std::move(text.append("],").append(snapshot_json.substr(1)));
+}
+
+std::string FormatSnapshotJson(const ClusterSnapshot& snapshot, uint64_t max_partition_bytes) {
   const pb::StatusReply& status = snapshot.status;
-  const Json document = {
-      {"node", snapshot.node},
-      {"wall_time_us", snapshot.wall_time_us},
-      {"cluster_id", std::to_string(status.cluster_id())},
-      {"controller_available", status.controller_available()},
-      {"serving", status.serving()},
-      {"balancer_enabled", status.balancer_enabled()},
-      {"warnings", std::vector(status.warnings().begin(), status.warnings().end())},
-      {"partial_counters", status.partial_counters()},
-      {"splits", status.counters().splits()},
-      {"merges", status.counters().merges()},
-      {"migrations", status.counters().migrations()},
-      {"max_write_pause_us", status.counters().max_write_pause_us()},
-      {"nodes", ListNodes(status)},
-      {"shards", ListShards(status)},
-      {"partitions", ListPartitions(snapshot)},
-      {"hot_directories", ListHotDirectories(snapshot)},
-      {"events", ListEvents(snapshot.events, after_sequence)}};
-  return document.dump(/*indent=*/-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
+  std::string text = R"({"partitions":[)";
+  const size_t row_count = AppendPartitions(snapshot, max_partition_bytes, text);
+  const bool is_truncated =
+      snapshot.routes.size() < snapshot.route_count || text.size() >= max_partition_bytes;
+  const size_t partition_count =
+      is_truncated ? std::max(snapshot.route_count, row_count) : row_count;
+  std::vector warnings(status.warnings().begin(), status.warnings().end());
+  if (row_count < partition_count) {
+    warnings.push_back(
+        fmt::format("this node's memory limit permits the page to show only {} of {} partitions",
+                    row_count, partition_count));
+  }
+  const Json document = {{"node", snapshot.node},
+                         {"wall_time_us", snapshot.wall_time_us},
+                         {"cluster_id", std::to_string(status.cluster_id())},
+                         {"controller_available", status.controller_available()},
+                         {"serving", status.serving()},
+                         {"balancer_enabled", status.balancer_enabled()},
+                         {"warnings", warnings},
+                         {"partial_counters", status.partial_counters()},
+                         {"splits", status.counters().splits()},
+                         {"merges", status.counters().merges()},
+                         {"migrations", status.counters().migrations()},
+                         {"max_write_pause_us", status.counters().max_write_pause_us()},
+                         {"nodes", ListNodes(status)},
+                         {"shards", ListShards(status)},
+                         {"partition_count", partition_count},
+                         {"hot_directories", ListHotDirectories(snapshot)}};
+  return std::move(text.append("],").append(FormatJson(document), 1));
 }
 
 }  // namespace ridgeway

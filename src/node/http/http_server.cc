@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/post.hpp>
@@ -10,6 +11,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
+#include <ranges>
 #include <vector>
 
 #include "runtime/linux/net/socket.h"
@@ -26,6 +28,8 @@ constexpr size_t kMaxConnectionCount = 32;
 constexpr size_t kHandlerThreadCount = 2;
 constexpr uint32_t kMaxHeaderBytes = 32 << 10;
 constexpr uint64_t kMaxBodyBytes = 4096;
+// A response of up to this size, such as that of /health, displaces no other.
+constexpr size_t kSmallResponseBytes = 4096;
 constexpr std::chrono::seconds kConnectionTimeout(30);
 
 // No inline script or style and no other origin, so even markup in a name could run nothing.
@@ -82,7 +86,8 @@ void SetResponse(HttpResponse content, http::response<http::string_body>& respon
 class HttpServer::Listener {
  public:
   // Throws boost::system::system_error if it cannot listen on `address`.
-  Listener(const Address& address, Handler handler) : handler_(std::move(handler)) {
+  Listener(const Address& address, uint64_t max_response_bytes, Handler handler)
+      : handler_(std::move(handler)), max_response_bytes_(max_response_bytes) {
     const asio::ip::address_v6 ip(address.ip);
     const tcp::endpoint endpoint(
         address.IsIpv4() ? asio::ip::address(make_address_v4(asio::ip::v4_mapped, ip)) : ip,
@@ -102,6 +107,7 @@ class HttpServer::Listener {
   }
 
   uint16_t port() const { return port_; }
+  uint64_t response_bytes() const { return response_bytes_; }
 
  private:
   void AcceptConnection() {
@@ -144,21 +150,38 @@ class HttpServer::Listener {
     connection->stage = Connection::Stage::kHandling;
     asio::post(handler_threads_, [this, connection = std::move(connection)]() mutable {
       HttpResponse content = CallHandler(handler_, *connection);
-      asio::post(io_thread_,
-                 [connection = std::move(connection), content = std::move(content)]() mutable {
-                   WriteResponse(connection, std::move(content));
-                 });
+      asio::post(io_thread_, [this, connection = std::move(connection),
+                              content = std::move(content)]() mutable {
+        WriteResponse(connection, std::move(content));
+      });
     });
   }
 
-  static void WriteResponse(const std::shared_ptr<Connection>& connection, HttpResponse content) {
+  // Closes the oldest connections that are writing, until `byte_count` more would fit.
+  void ReserveResponseBytes(uint64_t byte_count) {
+    if (byte_count <= kSmallResponseBytes) return;
+    for (const std::weak_ptr<Connection>& weak_connection : connections_ | std::views::reverse) {
+      const std::shared_ptr<Connection> connection = weak_connection.lock();
+      if (!connection || connection->stage != Connection::Stage::kWriting) continue;
+      byte_count += connection->response.body().size();
+      if (byte_count > max_response_bytes_) connection->stream.close();
+    }
+  }
+
+  void WriteResponse(const std::shared_ptr<Connection>& connection, HttpResponse content) {
+    const size_t body_bytes = content.body.size();
+    ReserveResponseBytes(body_bytes);
+    response_bytes_ += body_bytes;
     connection->stage = Connection::Stage::kWriting;
     SetResponse(std::move(content), connection->response);
-    http::async_write(connection->stream, connection->response,
-                      [connection](error_code, size_t) {});
+    http::async_write(
+        connection->stream, connection->response,
+        [this, connection, body_bytes](error_code, size_t) { response_bytes_ -= body_bytes; });
   }
 
   const Handler handler_;
+  const uint64_t max_response_bytes_;
+  std::atomic<uint64_t> response_bytes_ = 0;
   uint16_t port_ = 0;
   asio::thread_pool io_thread_{1};
   asio::thread_pool handler_threads_{kHandlerThreadCount};
@@ -168,19 +191,24 @@ class HttpServer::Listener {
   std::vector<std::weak_ptr<Connection>> connections_;  // Oldest first.
 };
 
-Result<std::unique_ptr<HttpServer>> HttpServer::Start(const Address& address, Handler handler) {
+Result<std::unique_ptr<HttpServer>> HttpServer::Start(const Address& address,
+                                                      uint64_t max_response_bytes,
+                                                      Handler handler) {
   try {
-    return std::unique_ptr<HttpServer>(new HttpServer(address, std::move(handler)));
+    return std::unique_ptr<HttpServer>(
+        new HttpServer(address, max_response_bytes, std::move(handler)));
   } catch (const boost::system::system_error& error) {
     return Status(ErrorCode::kUnavailable, fmt::format("cannot listen on {}: {}",
                                                        address.ToString(), error.code().message()));
   }
 }
 
-HttpServer::HttpServer(const Address& address, Handler handler)
-    : listener_(std::make_unique<Listener>(address, std::move(handler))),
+HttpServer::HttpServer(const Address& address, uint64_t max_response_bytes, Handler handler)
+    : listener_(std::make_unique<Listener>(address, max_response_bytes, std::move(handler))),
       address_{address.ip, listener_->port()} {}
 
 HttpServer::~HttpServer() = default;
+
+uint64_t HttpServer::GetResponseBytes() const { return listener_->response_bytes(); }
 
 }  // namespace ridgeway

@@ -30,18 +30,23 @@ class HttpServer {
   // Called concurrently.
   using Handler = std::function<HttpResponse(const HttpRequest& request)>;
 
-  // Port 0 picks a free port.
-  static Result<std::unique_ptr<HttpServer>> Start(const Address& address, Handler handler);
+  // Port 0 picks a free port. If the unsent responses exceed `max_response_bytes`, it closes the
+  // connections of the oldest ones.
+  static Result<std::unique_ptr<HttpServer>> Start(const Address& address,
+                                                   uint64_t max_response_bytes, Handler handler);
 
   // Waits for the handler calls in progress.
   ~HttpServer();
 
   const Address& address() const { return address_; }
 
+  // The size of the unsent responses. Thread-safe.
+  uint64_t GetResponseBytes() const;
+
  private:
   class Listener;
 
-  HttpServer(const Address& address, Handler handler);
+  HttpServer(const Address& address, uint64_t max_response_bytes, Handler handler);
 
   std::unique_ptr<Listener> listener_;
   Address address_;

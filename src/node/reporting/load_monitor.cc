@@ -56,7 +56,8 @@ void LoadMonitor::TakeSample() {
   uint64_t replay_excess_bytes = 0;
   for (const raft::GroupStatus& group : groups) replay_excess_bytes += group.replay_excess_bytes;
   memory_account_.SetReplayExcessBytes(replay_excess_bytes);
-  if (options_.measure_usage) memory_account_.SetTransientBytes(SumTransientBytes(replicas_));
+  if (options_.measure_usage)
+    memory_account_.SetTransientBytes(SumTransientBytes(replicas_) + usage.http_bytes);
   const uint64_t used_bytes = usage.resident_bytes + options_.memory_reserve_bytes;
   memory_account_.Update(used_bytes, state_bytes, is_loading);
   if (const uint64_t limit_bytes = options_.memory_limit_bytes; limit_bytes != 0) {

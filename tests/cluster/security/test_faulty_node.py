@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import ridgeway
 
+from http_pages import fetch_page
 from local_cluster import get_clock_environment, get_program_path, run_program, wait_until
 
 DAY_S = 86400
@@ -131,6 +132,8 @@ def test_node_whose_certificate_expires(sharded_cluster):
     with restart_node(cluster, 2):
         use_every_shard(running_clients)
         wait_for_warning(cluster, f"certificates have expired: {node_id}$")
+        status_code, body = fetch_page(cluster, "/health", node_number=2)
+        assert status_code == 503 and "certificate has expired" in body
         use_every_shard(running_clients + open_clients(cluster.config_path, 8))
 
 

@@ -140,7 +140,7 @@ function renderSummary() {
     "Entries": formatSum(shards, "entry_count"),
     "Nodes up": `${upCount} / ${nodes.length}`,
     "Shards": shards.length,
-    "Partitions": snapshot.partitions.length,
+    "Partitions": snapshot.partition_count,
     "Splits / merges":
       markCounter(`${formatCount(snapshot.splits)} / ${formatCount(snapshot.merges)}`),
     "Migrations": markCounter(formatCount(snapshot.migrations)),
