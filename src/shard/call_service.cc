@@ -232,6 +232,7 @@ void CallService::HandleCommand(pb::ShardRequest request, ShardReplyCallback res
   }
   if (GetRoutedPath(command).empty()) {
     if (const auto refusal = ReserveMemory(context_, request)) return respond(*refusal);
+    if (request.yields_to_handovers()) return commands_.RunYieldingPin(command, std::move(respond));
     return commands_.Run(command, std::move(respond));
   }
   if (command.prepare().has_destination()) observe_rename_(GetRoutedPath(command));

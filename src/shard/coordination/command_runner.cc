@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "base/path.h"
 #include "shard/coordination/optimistic_renames.h"
 #include "shard/coordination/preparation.h"
 #include "shard/state/command_entry.h"
@@ -38,6 +39,16 @@ raft::ProposalPriority GetPriority(const pb::ShardCommand& command) {
   }
 }
 
+// Returns the partition whose export `command` begins, holds or decides, or null.
+const Partition* FindExportOfCommand(const ShardState& state, const pb::ShardCommand& command) {
+  const pb::MigrateRequest& begin = command.begin_export();
+  return command.has_begin_export() ? state.name_space.partitions().FindByDirectory(
+                                          begin.directory_id(), begin.first_hash())
+         : command.has_hold_export() ? state.FindExportedPartition(command.hold_export())
+         : command.has_decide()      ? state.FindExportedPartition(command.decide().number())
+                                     : nullptr;
+}
+
 }  // namespace
 
 void CommandRunner::Run(const pb::ShardCommand& command, ShardReplyCallback done) {
@@ -45,14 +56,47 @@ void CommandRunner::Run(const pb::ShardCommand& command, ShardReplyCallback done
   if (const pb::SubtreeIntent& subtree = command.prepare().subtree();
       subtree.action() == pb::SubtreeIntent::CHANGE && done &&
       conflicts_.AreUpdatesPaused(subtree.prefix())) {
-    return context_.loop.Defer(guard_.Wrap([done = std::move(done)]() mutable {
-      done(CommandResult::FromOutcome(pb::ShardReply::CONFLICT).reply);
-    }));
+    return DeferConflictReply(std::move(done));
   }
   PauseUpdatesForHandover(command, done);
+  TrackProposedHold(command, done);
   const std::string entry = EncodeCommandEntry(command);
   Propose(entry, {entry.size(), GetPriority(command),
                   context_.loop.Now() + GetMaxWaitTime(context_), std::move(done)});
+}
+
+void CommandRunner::RunYieldingPin(const pb::ShardCommand& command, ShardReplyCallback done) {
+  const std::string entry = EncodeCommandEntry(command);
+  Propose(entry,
+          {entry.size(), GetPriority(command), context_.loop.Now() + GetMaxWaitTime(context_),
+           std::move(done), command.prepare().subtree().prefix()});
+}
+
+void CommandRunner::DeferConflictReply(ShardReplyCallback done) {
+  context_.loop.Defer(guard_.Wrap([done = std::move(done)]() mutable {
+    done(CommandResult::FromOutcome(pb::ShardReply::CONFLICT).reply);
+  }));
+}
+
+// The export of a small partition, and an inline split, begin with their holds.
+void CommandRunner::TrackProposedHold(const pb::ShardCommand& command, ShardReplyCallback& done) {
+  const Partition* partition =
+      command.has_decide() ? nullptr : FindExportOfCommand(context_.state, command);
+  if (partition == nullptr && !command.has_split_and_export()) return;
+  const auto path = proposed_hold_paths_.insert(
+      partition != nullptr ? partition->prefix : command.split_and_export().path());
+  done = [this, path, done = std::move(done)](const pb::ShardReply& reply) mutable {
+    proposed_hold_paths_.erase(path);
+    if (done) done(reply);
+  };
+}
+
+bool CommandRunner::HasHandoverBelow(std::string_view prefix) const {
+  return std::ranges::any_of(
+             proposed_hold_paths_,
+             [&](const std::string& path) { return HasPathPrefix(path, prefix); }) ||
+         std::ranges::any_of(context_.state.name_space.partitions().FindBelow(prefix),
+                             [](const Partition* partition) { return partition->outgoing.held; });
 }
 
 // The pause lasts from the proposal of a hold to that of the decision, so the log has no update
@@ -60,14 +104,7 @@ void CommandRunner::Run(const pb::ShardCommand& command, ShardReplyCallback done
 // renames are too frequent to pause anything.
 void CommandRunner::PauseUpdatesForHandover(const pb::ShardCommand& command,
                                             ShardReplyCallback& done) {
-  const ShardState& state = context_.state;
-  const pb::MigrateRequest& begin = command.begin_export();
-  const Partition* partition =
-      command.has_begin_export()
-          ? state.name_space.partitions().FindByDirectory(begin.directory_id(), begin.first_hash())
-      : command.has_hold_export() ? state.FindExportedPartition(command.hold_export())
-      : command.has_decide()      ? state.FindExportedPartition(command.decide().number())
-                                  : nullptr;
+  const Partition* partition = FindExportOfCommand(context_.state, command);
   if (partition == nullptr || partition->created_by_rename) return;
   const uint64_t pause_id = partition->directory_id ^ partition->range.first;
   if (command.has_decide()) return conflicts_.ResumeUpdates(pause_id);
@@ -90,6 +127,11 @@ void CommandRunner::RaiseFeatureVersion(uint32_t version) {
 }
 
 void CommandRunner::Propose(std::string_view entry, Proposal proposal) {
+  // Also after a wait for a lock, during which a handover may have begun.
+  if (proposal.yielding_prefix && HasHandoverBelow(*proposal.yielding_prefix)) {
+    RIDGEWAY_COVER("scan.pin_yields_to_handover");
+    return DeferConflictReply(std::move(proposal.done));
+  }
   proposal.proposal_time = context_.loop.Now();
   const Status status = context_.group.Propose(entry, proposal.priority);
   if (status.ok()) return proposed_.push_back(std::move(proposal));

@@ -9,6 +9,10 @@ namespace {
 // Nobody waits for the removal of a write's record, so one log entry removes many.
 constexpr Duration kFinishDelay = 10ms;
 
+// A cut yields to handovers for this long, plus the commits of one handover on slow disks.
+constexpr Duration kMinCutYieldTime = 1s;
+constexpr int kHandoverCommitCount = 8;
+
 }  // namespace
 
 Coordinator::Coordinator(const ShardContext& context, CommandRunner& commands, WriteService& writes)
@@ -82,11 +86,20 @@ void Coordinator::StartCut(uint64_t number, const pb::BeginCutRequest& request,
   Transaction& transaction = transactions_[number];
   transaction.id = context_.state.transactions.at(number).id();
   transaction.waiters.push_back(std::move(done));
+  // Scans and change cursors may run in a loop. Backups and checks are rare, and the participants
+  // refuse a verification by themselves.
+  const bool may_yield =
+      (request.has_scan_owner() || request.keeps_no_image()) && !request.verifies_garbage();
+  const bool yields_to_handovers =
+      may_yield && cut_priority_.ShouldYield(
+                       request.subtree_path(), context_.loop.Now(),
+                       kMinCutYieldTime + kHandoverCommitCount * commands_.commit_latency());
   transaction.preparation = std::make_unique<NamespacePreparation>(
-      context_, transaction.id, request, delegator_, writes_.participants(),
-      [this, &transaction,
+      context_, transaction.id, request, yields_to_handovers, delegator_, writes_.participants(),
+      [this, &transaction, may_yield, path = request.subtree_path(),
        has_all_shards = request.skipped_shards().empty() &&
                         request.subtree_path().empty()](const pb::Decide& decide) {
+        if (may_yield) cut_priority_.RecordDecision(path, decide.commit(), context_.loop.Now());
         if (decide.commit() && has_all_shards) {
           const auto& cut = static_cast<const NamespacePreparation&>(*transaction.preparation);
           transaction.reply.set_change_cursor(cut.change_cursor().SerializeAsString());

@@ -7,6 +7,7 @@
 #include "shard/migration/migration.h"
 #include "shard/serving/write_service.h"
 #include "shard/transaction/commit_sender.h"
+#include "shard/transaction/cut_priority.h"
 #include "shard/transaction/source_delegator.h"
 
 namespace ridgeway {
@@ -64,6 +65,7 @@ class Coordinator {
   ShardCaller caller_;
   SourceDelegator delegator_;
   CommitSender commits_;
+  CutPriority cut_priority_;
   std::map<uint64_t, Transaction> transactions_;
   std::map<uint64_t, Migration*> migrations_;  // The undecided ones.
   pb::Finish finished_;

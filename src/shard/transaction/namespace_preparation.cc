@@ -122,9 +122,12 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context,
 
 NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb::TransactionId& id,
                                            const pb::BeginCutRequest& request,
-                                           SourceDelegator& delegator, ParticipantMonitor& monitor,
-                                           DecideCallback decide)
-    : Preparation(context, id, std::move(decide)), delegator_(delegator), monitor_(monitor) {
+                                           bool yields_to_handovers, SourceDelegator& delegator,
+                                           ParticipantMonitor& monitor, DecideCallback decide)
+    : Preparation(context, id, std::move(decide)),
+      delegator_(delegator),
+      monitor_(monitor),
+      yields_to_handovers_(yields_to_handovers) {
   const std::string& path = request.subtree_path();
   pb::SubtreeIntent pin = MakeSubtreeIntent(pb::SubtreeIntent::PIN, path.empty() ? "/" : path);
   pin.set_lifetime_ms(3 * monitor_.GetStepTimeout() / 1ms);
@@ -318,6 +321,7 @@ void NamespacePreparation::CallNewShards(Subtree& subtree) {
   if (subtree.round == Round::kPrepare) {
     request = MakePrepareRequest();
     *request.mutable_command()->mutable_prepare()->mutable_subtree() = subtree.intent;
+    request.set_yields_to_handovers(yields_to_handovers_);
   } else if (subtree.round == Round::kProbe && PinsAllShards(subtree.intent)) {
     // A cut locks every shard, so each must first show that it can commit. A read needs no disk.
     request.mutable_command()->mutable_resolve_batch();

@@ -26,9 +26,11 @@ class NamespacePreparation final : public Preparation {
                        ParticipantMonitor& monitor, DecideCallback decide);
 
   // A cut: locks the root on each shard, or the subtree of a scan on the shards that hold it.
+  // If `yields_to_handovers`, it aborts where it would otherwise cancel a handover.
   NamespacePreparation(const ShardContext& context, const pb::TransactionId& id,
-                       const pb::BeginCutRequest& request, SourceDelegator& delegator,
-                       ParticipantMonitor& monitor, DecideCallback decide);
+                       const pb::BeginCutRequest& request, bool yields_to_handovers,
+                       SourceDelegator& delegator, ParticipantMonitor& monitor,
+                       DecideCallback decide);
 
   // Of a cut of all shards that has committed: their positions while all pins existed.
   const pb::ChangeCursor& change_cursor() const { return change_cursor_; }
@@ -76,6 +78,7 @@ class NamespacePreparation final : public Preparation {
   EntryId source_id_ = 0;
   pb::SubtreeIntent source_subtree_;  // Prepared only if the source is delegated.
   bool is_source_subtree_started_ = false;
+  bool yields_to_handovers_ = false;
   pb::DestinationIntent destination_;
   ShardId pending_destination_shard_ = 0;  // The first hop of an unanswered prepare, or 0.
   std::unique_ptr<DirectoryStream> stream_;

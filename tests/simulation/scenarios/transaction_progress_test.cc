@@ -38,6 +38,22 @@ void SealRepeatedly(AsyncClient& client, const std::string& path, const bool& is
   });
 }
 
+pb::ControlRequest MakeScanRequest(const std::string& path) {
+  pb::ControlRequest request;
+  request.mutable_begin_scan()->set_subtree_path(path);
+  return request;
+}
+
+void SendRepeatedly(AsyncClient& client, const std::vector<pb::ControlRequest>& requests,
+                    size_t index, const bool& is_stopped,
+                    const std::function<void(ErrorCode)>& done) {
+  SendControlRequest(client, requests[index % requests.size()], 10s,
+                     [=, &client, &is_stopped](const auto& reply) {
+                       if (!reply.ok() || is_stopped) return done(reply.code());
+                       SendRepeatedly(client, requests, index + 1, is_stopped, done);
+                     });
+}
+
 class TransactionProgressTest : public testing::Test {
  protected:
   TransactionProgressTest() {
@@ -101,6 +117,36 @@ class TransactionProgressTest : public testing::Test {
     }
   }
 
+  // A new client sends `requests` in a cycle until `is_stopped_` is set.
+  void StartRequestLoop(const std::vector<pb::ControlRequest>& requests) {
+    test_.ReplaceClient();
+    request_loops_.push_back(
+        test_.StartOnLoop([this, requests](AsyncClient& client, const auto& done) {
+          SendRepeatedly(client, requests, 0, is_stopped_, done);
+        }));
+  }
+
+  void StartScanLoops(const std::string& path) {
+    test_.simulator().GetNetwork().GetConditions() = {.min_latency = 5ms, .max_latency = 6ms};
+    for (int index = 0; index < 4; ++index) StartRequestLoop({MakeScanRequest(path)});
+    test_.simulator().RunFor(1s);
+  }
+
+  void StopRequestLoops() {
+    is_stopped_ = true;
+    for (const Future& loop : request_loops_) EXPECT_EQ(test_.Wait(loop), kOk);
+  }
+
+  uint64_t CountAbortedMigrations() {
+    uint64_t aborted_count = 0;
+    for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+      aborted_count += test_.FindLeaderState(shard)->counters.aborted_migrations();
+    }
+    return aborted_count;
+  }
+
+  bool is_stopped_ = false;
+  std::vector<Future> request_loops_;
   Scenario test_;
 };
 
@@ -246,6 +292,53 @@ TEST_F(TransactionProgressTest, SealsBelowADirectoryStarveNeitherItsCutNorItsRen
   EXPECT_EQ(test_.Wait(test_.StartRename("/project", "/archive")), kOk);
   is_stopped = true;
   for (const Future& sealer : sealers) test_.Wait(sealer);
+}
+
+TEST_F(TransactionProgressTest, ScansCancelNoHandover) {
+  test_.CreateFiles("/project/b", 3000);
+  for (const char* path : {"/project", "/"}) {
+    StartScanLoops(path);
+    for (const ShardId shard : {4, 2, 5, 3})
+      EXPECT_EQ(test_.Wait(test_.StartMigrate("/project/b", shard)), kOk) << path;
+    StopRequestLoops();
+    is_stopped_ = false;
+    EXPECT_EQ(CountAbortedMigrations(), 0U) << path;
+  }
+}
+
+TEST_F(TransactionProgressTest, ScansCancelNoHotSplit) {
+  test_.CreateFiles("/project/b", 100);
+  StartScanLoops("/project");
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_TRUE(SplitHotDirectory(/*max_attempt_count=*/1));
+    EXPECT_EQ(test_.Wait(test_.StartMigrate("/project/b", 3)), kOk);
+  }
+  StopRequestLoops();
+  EXPECT_EQ(CountAbortedMigrations(), 0U);
+}
+
+TEST_F(TransactionProgressTest, ContinuousMigrationsStarveNoScan) {
+  constexpr ShardId kDirectoryCount = 12;
+  for (ShardId index = 0; index < kDirectoryCount; ++index)
+    test_.MkdirOnShard(fmt::format("/project/{}", index), 1 + index % Scenario::kShardCount);
+  test_.simulator().GetNetwork().GetConditions() = {.min_latency = 5ms, .max_latency = 6ms};
+  for (ShardId index = 0; index < kDirectoryCount; ++index) {
+    std::vector<pb::ControlRequest> requests(2);
+    for (ShardId step = 0; step < requests.size(); ++step) {
+      requests[step].mutable_migrate()->set_path(fmt::format("/project/{}", index));
+      requests[step].mutable_migrate()->set_destination(1 +
+                                                        (index + step + 1) % Scenario::kShardCount);
+    }
+    StartRequestLoop(requests);
+  }
+  test_.simulator().RunFor(1s);
+  for (int index = 0; index < 6; ++index) {
+    const TimePoint start_time = test_.simulator().Now();
+    EXPECT_EQ(test_.Wait(test_.StartControl(MakeScanRequest(index % 2 == 0 ? "/" : "/project"))),
+              kOk);
+    EXPECT_LT(test_.simulator().Now() - start_time, 5s);
+  }
+  StopRequestLoops();
 }
 
 TEST_F(TransactionProgressTest, SplitDirectoryIsRenamedWithSlowDisks) {
