@@ -30,7 +30,10 @@ constexpr Duration kTransferBackoffLifetime = 10s;
 void PlacementDriver::Reconcile() {
   PlacementInput input = BuildInput();
   stalled_moves_.MarkStalledNodes(context_.loop.Now(), input);
-  for (const PlacementAction& action : PlanPlacement(input)) ApplyAction(action);
+  std::vector<PlacementAction> actions = PlanPlacement(input);
+  scan_replica_guard_.RemoveDeferredMoves(context_.loop.Now(), editor_.map(), tracker_.reports(),
+                                          input, actions);
+  for (const PlacementAction& action : actions) ApplyAction(action);
   for (const auto& [id, group] : editor_.map().groups()) RestoreLeader(group);
 }
 

@@ -5,6 +5,7 @@
 #include "controller/controller_context.h"
 #include "controller/map_editor.h"
 #include "controller/node_tracker.h"
+#include "controller/scan_replica_guard.h"
 #include "controller/stalled_moves.h"
 
 namespace ridgeway {
@@ -43,6 +44,7 @@ class PlacementDriver {
   MapEditor& editor_;
   const NodeTracker& tracker_;
   StalledMoves stalled_moves_;
+  ScanReplicaGuard scan_replica_guard_;
   std::map<GroupId, TransferBackoff> backoffs_;
   std::map<GroupId, Leadership> last_leaderships_;
 };

@@ -376,7 +376,11 @@ void ControlService::RelayToShard(pb::RelayRequest request, const pb::ChangeStam
 void ControlService::ReadCut(const pb::CutRequest& request, DoneCallback done) {
   Replica* replica = dependencies_.replicas.FindReplica(request.shard());
   if (replica == nullptr) {
-    return done(Status(ErrorCode::kUnavailable,
+    // A removed replica never has the cut again, so the reader must not retry.
+    const pb::GroupRecord* group = dependencies_.copy.map().FindGroup(request.shard());
+    const bool is_removed = group != nullptr && std::ranges::count(GetReplicaNodes(*group),
+                                                                   dependencies_.local_node) == 0;
+    return done(Status(is_removed ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
                        fmt::format("this node has no replica of shard {}", request.shard())));
   }
   for (const raft::GroupStatus& status : dependencies_.replicas.host().GetGroupStatuses()) {

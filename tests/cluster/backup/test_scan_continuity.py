@@ -1,4 +1,4 @@
-"""A rolling restart or a renewal of credentials fails no running scan."""
+"""A rolling restart, a drain or a renewal of credentials fails no running scan."""
 
 import contextlib
 import signal
@@ -6,6 +6,7 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 import ridgeway
 
 from local_cluster import get_program_path, wait_until
@@ -62,6 +63,18 @@ def test_export_with_a_stalled_reader_survives_a_rolling_restart(create_cluster)
             cluster.stop_nodes(number, signal_number=signal.SIGTERM)
             cluster.start()
             cluster.run("status", "--wait")
+        check_export_completes(export)
+
+
+@pytest.mark.parametrize("drains_together", [False, True])
+def test_export_with_a_stalled_reader_survives_the_drain_of_all_replicas(create_cluster,
+                                                                         drains_together):
+    cluster = create_cluster(node_count=6)
+    create_tree(cluster)
+    node_ids = cluster.get_status()["shards"][0]["replicas"]
+    with start_export(cluster.config_path) as export:
+        for drained_ids in [node_ids] if drains_together else [[node] for node in node_ids]:
+            cluster.run("admin", "drain", *drained_ids)
         check_export_completes(export)
 
 

@@ -1,0 +1,19 @@
+# Drains failed a running export
+
+**Found by** a model as tester of the core.
+
+**How it showed.** The three hosts of a shard were drained one after another. An `export` with a slow reader failed after 3,514 of 120,000 files. The move of a single replica also stalled a scan for its whole timeout.
+
+**Cause.** Only `status --wait` knew of a scan's last replica. A node without the replica answered `unavailable`, which the command retried, so it did not begin to spool.
+
+**Fix.** A node that the map does not list for the shard answers `not_found`. Placement defers the move of a scan's last replica (`src/controller/scan_replica_guard.h`): for 20 s if no scan reads, and for 10 minutes at most.
+It defers nothing while another replica of the shard is down or stalled.
+
+**Failed attempts.** The first version used only the reports. Three drains of a small shard take 2 s, which is before a report shows the scan as running. So a move also waits until a remaining replica has been a voter for 3 s.
+The second version forgot those times when a drain moved the controller's leadership, so a new leader waits 3 s too.
+
+**Cost.** A move off a running node can start 3 s later.
+
+**Not covered.** The cuts of `backup` and `admin check`, and shards with one replica.
+
+**Test.** `test_export_with_a_stalled_reader_survives_the_drain_of_all_replicas`.
