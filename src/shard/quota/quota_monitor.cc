@@ -12,6 +12,9 @@ constexpr Duration kMaxReadTime = 2s;
 // Under steady writes on several shards, no sum is atomic, so a read waits only this long for one.
 constexpr Duration kAtomicSumTimeout = 250ms;
 constexpr Duration kEarlyRoundDelay = 20ms;
+// A round waits for the previous one for this long, plus kPollRoundTripCount round trips.
+constexpr Duration kMinRoundTimeout = 100ms;
+constexpr int kPollRoundTripCount = 4;
 constexpr size_t kPollsPerSlice = 8;
 // Above this, no quota starts to search all shards.
 constexpr size_t kMaxPendingPollCount = 4096;
@@ -166,6 +169,13 @@ void QuotaMonitor::RequestEarlyRound(EntryId directory_id) {
   });
 }
 
+// An exact sum needs the replies of one round, so the next one overlaps it only if a poll is late.
+bool QuotaMonitor::IsRoundInProgress(const PolledQuota& quota) const {
+  return quota.round_poll_count > 0 &&
+         context_.loop.Now() < quota.round_start_time + kMinRoundTimeout +
+                                   kPollRoundTripCount * context_.node.caller.GetRoundTrip();
+}
+
 bool QuotaMonitor::RunSlice() {
   if (queue_.empty()) return false;
   const QuotaPointer quota = queue_.front();
@@ -173,12 +183,17 @@ bool QuotaMonitor::RunSlice() {
   const Partition* partition = FindPartition(quota->directory_id);
   if (current != quotas_.end() && current->second == quota && partition != nullptr) {
     std::vector<ShardId>& shards = quota->unsent_polls;
-    if (shards.empty() && std::exchange(quota->needs_round, false)) {
+    const bool needs_round = shards.empty() && std::exchange(quota->needs_round, false);
+    if (needs_round && IsRoundInProgress(*quota)) {
+      RequestEarlyRound(quota->directory_id);
+    } else if (needs_round) {
       // A slow shard does not delay the use of the other replies.
       if (quota->aggregator.pending_poll_count() > 0) EvaluateReplies(*quota);
       const bool may_search = pending_poll_count_ < kMaxPendingPollCount;
       shards = quota->aggregator.StartRound(may_search ? context_.node.cluster.GetShardCount() : 0,
                                             context_.loop.Now());
+      quota->round_start_time = context_.loop.Now();
+      quota->round_poll_count = shards.size();
     }
     for (size_t count = 0; count < kPollsPerSlice && !shards.empty(); ++count) {
       SendPoll(quota, *partition, shards.back());
@@ -205,10 +220,12 @@ void QuotaMonitor::SendPoll(const QuotaPointer& quota, const Partition& partitio
   ++pending_poll_count_;
   ++context_.metrics.quota_poll_count;
   caller_.Call(shard, request, kPollTimeout,
-               [this, weak_quota = std::weak_ptr(quota), shard](const pb::ShardReply& reply) {
+               [this, weak_quota = std::weak_ptr(quota), shard,
+                round = quota->aggregator.round()](const pb::ShardReply& reply) {
                  --pending_poll_count_;
                  const QuotaPointer polled = weak_quota.lock();
                  if (!polled) return;
+                 if (round == polled->aggregator.round()) --polled->round_poll_count;
                  polled->aggregator.FinishPoll(
                      shard, reply.has_quota_poll() ? &reply.quota_poll() : nullptr);
                  if (polled->aggregator.pending_poll_count() == 0) EvaluateReplies(*polled);

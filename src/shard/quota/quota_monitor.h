@@ -53,6 +53,8 @@ class QuotaMonitor {
     QuotaAggregator aggregator;
     std::vector<Reader> readers;
     std::vector<ShardId> unsent_polls;
+    TimePoint round_start_time;
+    size_t round_poll_count = 0;  // The pending polls of the latest round.
     bool needs_round = false;
     bool is_queued = false;
     bool is_logging_usages = false;
@@ -63,6 +65,7 @@ class QuotaMonitor {
   const QuotaPointer& TrackQuota(const Partition& partition);
   void RequestRound(const QuotaPointer& quota);
   void RequestEarlyRound(EntryId directory_id);
+  bool IsRoundInProgress(const PolledQuota& quota) const;
   bool RunSlice();
   void SendPoll(const QuotaPointer& quota, const Partition& partition, ShardId shard);
   void EvaluateReplies(PolledQuota& quota);

@@ -553,6 +553,17 @@ TEST_F(QuotaTest, IsEnforcedDuringUpdatesOfItsSplitDirectory) {
   for (const Future& updater : updaters) EXPECT_EQ(test_.Wait(updater), kOk);
 }
 
+TEST_F(QuotaTest, IdleUsageIsExactOnASlowNetwork) {
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 12}), kOk);
+  test_.simulator().GetNetwork().GetConditions() = {.min_latency = 38ms, .max_latency = 42ms};
+  test_.simulator().RunFor(10s);
+  for (int round = 0; round < 10; ++round) {
+    const Quota quota = GetQuota("/team").value_or(Quota());
+    EXPECT_TRUE(quota.is_exact) << round;
+    EXPECT_EQ(quota.entry_count, 4U);
+  }
+}
+
 TEST_F(QuotaTest, ExactUsageIsCorrectDuringRenamesOnASlowNetwork) {
   test_.CreateFiles("/team/a", 8);
   ASSERT_EQ(SetQuota("/team", {.entry_count = 12}), kOk);
