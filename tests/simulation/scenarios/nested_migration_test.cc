@@ -1,6 +1,7 @@
 #include "admin/nested_migration.h"
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
 
@@ -71,6 +72,18 @@ TEST_F(NestedMigrationTest, MovesAllLevelsAlthoughRenamesHideEach) {
   for (const ShardId shard : {3, 4}) {
     EXPECT_TRUE(test_.FindLeaderState(shard)->name_space.partitions().FindBelow("/data").empty());
   }
+}
+
+// Expected failure: a migration request names its directory by path.
+TEST_F(NestedMigrationTest, MovesAPartitionThatIsRenamedAfterEachListing) {
+  std::string path = "/data/outer";
+  int request_count = 0;
+  const auto rename_directory = [&] {
+    const std::string source = std::exchange(path, fmt::format("/data/{}", ++request_count));
+    RenameDirectory(source, path);
+  };
+  const Status status = MigrateData(rename_directory, 200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.message(), ""), "kept changing");
 }
 
 TEST_F(NestedMigrationTest, FailsIfTheRootIsRenamed) {
