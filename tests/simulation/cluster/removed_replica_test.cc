@@ -26,6 +26,20 @@ TEST_P(RemovedReplicaTest, QueuedPagesOfAScanAreAnswered) {
   page.mutable_cut()->set_cut_id(shard.cut_id());
   page.mutable_cut()->mutable_shared_files();
 
+  // As a command does. Placement would otherwise keep `node`, as the scan's last replica.
+  const std::vector<Address> peer_seeds = {
+      cluster_->GetMachine(GetIndex(shard.location().replicas(1).node())).GetAddress()};
+  Process& peer_process = simulator_.AddMachine().Start();
+  AsyncClient& peer_reader = peer_process.Adopt(CreateAsyncClient(
+      peer_process.GetLoop(), peer_process.CreateClientTransport(), {peer_seeds}, {}));
+  pb::ControlRequest keep_alive = page;
+  keep_alive.mutable_cut()->set_keep_alive(true);
+  std::function<void()> send_keep_alive = [&] {
+    SendControlRequest(peer_reader, keep_alive, 10s, [](const auto&) {});
+    peer_process.GetLoop().StartTimer(1s, [&] { send_keep_alive(); });
+  };
+  send_keep_alive();
+
   constexpr size_t kRequestCount = 32;
   std::vector<std::string> errors;
   std::function<void()> read_page = [&] {
