@@ -419,6 +419,21 @@ TEST_P(QuotaHotSplitTest, RestrictionFollowsTheUsageWithinTwoSeconds) {
 
 INSTANTIATE_TEST_SUITE_P(Intervals, QuotaHotSplitTest, testing::Values(30, 100, 200));
 
+// A random backoff decides how close to the deadline the last attempt of each call starts.
+TEST_F(QuotaCeilingTest, RefusedWriteNeverEndsWithAnUnknownOutcome) {
+  FillAndSetQuota(0);
+  SilenceQuotas();
+  ASSERT_EQ(Grow("/team/a"), kAllowance);
+  std::vector<Future> creates;
+  for (int index = 0; index < 2000; ++index) {
+    creates.push_back(test_.StartCreate(fmt::format("/team/a/refused-{}", index)));
+    test_.simulator().RunFor(20ms);
+  }
+  int unknown_count = 0;
+  for (const Future& create : creates) unknown_count += test_.Wait(create) != kUnavailable;
+  EXPECT_EQ(unknown_count, 0);
+}
+
 // The parameter is the number of old files. Apply counts only a small directory.
 class QuotaCeilingSizeTest : public QuotaCeilingTest, public testing::WithParamInterface<size_t> {};
 
