@@ -17,7 +17,7 @@ Found by a model as tester. A model that reviewed the [adoption of another map](
 The first version of the second fix used the answer's `has_log_conflict`, and failed in 2 of 20 seeds: a restarted witness answers before it knows of its divergence. The answer now says whether its replica of the controller lacks a leader.
 The second version also waited for the witness of only a shard. That made [an older fault](second-witness-blocks-repairs.md) worse.
 
-**What remains.** If the controller has moved to nodes that the stale map lacks, and each member of that map is in the fork, no answer can show it (`KnownIssueStaleNodeThatKnowsOnlyTheForkDoesNotFollowIt`).
+**What remains.** If the controller has moved to nodes that the stale map lacks, and each member of that map is in the fork, no answer can show it (`KnownIssueStaleNodeThatKnowsOnlyTheForkDoesNotFollowIt`). Nor can one if [a minority](dead-node-of-a-lost-history-blocks-the-adoption.md) is silent.
 
 **Cost.** An adoption takes 3 s longer, and waits for a dead member until the operator removes or replaces it.
 

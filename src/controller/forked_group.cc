@@ -74,4 +74,10 @@ bool OutlivesRecordedHistory(const ClusterMap& map, const pb::GroupReport& repor
          !HasNodeOutsideVoters(map, recorded.voters(), reported);
 }
 
+bool IsForeignNodeRemoved(const ClusterMap& map, NodeId node) {
+  const pb::NodeRecord* record = map.FindNode(node);
+  return record != nullptr && record->lifecycle() == pb::NodeRecord::REMOVED &&
+         record->address().empty();
+}
+
 }  // namespace ridgeway

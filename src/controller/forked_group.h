@@ -16,4 +16,7 @@ bool MayLeadFork(const ClusterMap& map, const pb::GroupReport& report,
 // removed, while those of `report` still have a quorum in the cluster.
 bool OutlivesRecordedHistory(const ClusterMap& map, const pb::GroupReport& report);
 
+// True if the operator has removed `node`, which only another history had admitted.
+bool IsForeignNodeRemoved(const ClusterMap& map, NodeId node);
+
 }  // namespace ridgeway

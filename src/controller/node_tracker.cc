@@ -122,7 +122,9 @@ bool NodeTracker::IsFromOtherHistory(const pb::GroupReport& report) const {
     return true;
   }
   const ClusterMap& map = editor_.map();
-  const auto is_unknown = [&](NodeId node) { return map.FindNode(node) == nullptr; };
+  const auto is_unknown = [&](NodeId node) {
+    return map.FindNode(node) == nullptr || IsForeignNodeRemoved(map, node);
+  };
   return absl::c_any_of(report.observation().voters(), is_unknown) ||
          absl::c_any_of(report.observation().learners(), is_unknown) ||
          MayLeadFork(map, report, reports_.FindGroup(report.group()));
@@ -140,8 +142,7 @@ bool NodeTracker::AcceptReport(pb::NodeReport report) {
                               std::bind_front(&NodeTracker::IsFromOtherHistory, this)),
                groups.end());
   highest_foreign_node_ = std::max(highest_foreign_node_, report.highest_foreign_node());
-  // A node of another history may have an id that AdmitNode has skipped.
-  if (report.conflicting_map_addresses().empty()) RestoreErasedRecord(report.node());
+  RestoreErasedRecord(report);
   const pb::NodeRecord* node = editor_.map().FindNode(report.node());
   if (node == nullptr || node->is_revoked() || IsOvertaken(report)) return false;
   last_sequences_[report.node()] = report.sequence();
@@ -161,11 +162,18 @@ bool NodeTracker::AcceptReport(pb::NodeReport report) {
 }
 
 // The join request that erased the record may have been the delayed one of an earlier process.
-void NodeTracker::RestoreErasedRecord(NodeId id) {
+// Without the record of that request, the id is one that AdmitNode has skipped for another history.
+void NodeTracker::RestoreErasedRecord(const pb::NodeReport& report) {
   const ClusterMap& map = editor_.map();
-  if (map.FindNode(id) != nullptr || id == kNoNode || id >= map.GetNextNodeId() ||
-      map.IsNodeRevoked(id))
+  const NodeId id = report.node();
+  const auto is_later_join = [&](const auto& item) {
+    return item.first > id && item.second.lifecycle() == pb::NodeRecord::JOINING &&
+           item.second.address() == report.address();
+  };
+  if (map.FindNode(id) != nullptr || id == kNoNode || map.IsNodeRevoked(id) ||
+      !report.conflicting_map_addresses().empty() || absl::c_none_of(map.nodes(), is_later_join)) {
     return;
+  }
   pb::NodeRecord node;
   node.set_id(id);
   editor_.PutNode(std::move(node));
@@ -351,6 +359,14 @@ Status NodeTracker::SetDraining(NodeId node, bool draining) {
 Status NodeTracker::RemoveNode(NodeId node) {
   const pb::NodeRecord* known = editor_.map().FindNode(node);
   if (known != nullptr && known->lifecycle() == pb::NodeRecord::REMOVED) return {};
+  if (known == nullptr && MayBeForeignNode(node)) {
+    // The nodes with the other map need this record to stop waiting for the node.
+    pb::NodeRecord foreign_node;
+    foreign_node.set_id(node);
+    foreign_node.set_is_revoked(editor_.map().IsNodeRevoked(node));
+    RetireNode(std::move(foreign_node), "requested by an administrator; it joined another history");
+    return {};
+  }
   Result<pb::NodeRecord> record = GetMember(node);
   if (!record.ok()) return record.status();
   for (const auto& [id, group] : editor_.map().groups()) {
@@ -362,6 +378,14 @@ Status NodeTracker::RemoveNode(NodeId node) {
   }
   RetireNode(*std::move(record), "requested by an administrator");
   return {};
+}
+
+bool NodeTracker::MayBeForeignNode(NodeId node) const {
+  return node != kNoNode &&
+         (node < editor_.map().GetNextNodeId() || node <= highest_foreign_node_) &&
+         absl::c_any_of(reports_.nodes(), [](const auto& item) {
+           return !item.second->report.conflicting_map_addresses().empty();
+         });
 }
 
 Status NodeTracker::RevokeNodes(const pb::RevokeNodesRequest& request) {

@@ -51,7 +51,9 @@ class NodeTracker {
 
  private:
   bool IsOvertaken(const pb::NodeReport& report) const;
-  void RestoreErasedRecord(NodeId id);
+  // Requires that the map lacks `node`. True only during a conflict of maps.
+  bool MayBeForeignNode(NodeId node) const;
+  void RestoreErasedRecord(const pb::NodeReport& report);
   void PostponeRemoval(pb::NodeRecord node);
   bool UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& report);
   bool UpdateSpace(const pb::NodeRecord& known, const pb::NodeLoad& load);

@@ -9,6 +9,7 @@
 #include "base/coverage.h"
 #include "base/injected_bug.h"
 #include "controller/forked_group.h"
+#include "controller/map_lineage.h"
 #include "node/replica_memory_limits.h"
 #include "raft/core/membership.h"
 #include "raft/history.h"
@@ -142,8 +143,11 @@ bool LocalReplicas::IsOutsideMapHistory() const {
 
 // The operator stops all nodes of a fork at once, so no group of another history may depend on
 // them. The controller gives up the move, as it does for any destination that does not catch up.
-bool LocalReplicas::AcceptsReplicaFrom(NodeId peer) {
-  return dependencies_.contains_map_of(peer) && !IsOutsideMapHistory();
+bool LocalReplicas::AcceptsReplicaFrom(NodeId peer, GroupId id) {
+  // After an adoption, the peer may have a shard of its former map, whose id this one will issue.
+  const ClusterMap& map = dependencies_.map;
+  const bool lacks_group = GetMapTerm(map, map.version()) != 0 && map.FindGroup(id) == nullptr;
+  return dependencies_.contains_map_of(peer) && !lacks_group && !IsOutsideMapHistory();
 }
 
 // The replica cannot tell its last entries from those that a later leader has overwritten, but the

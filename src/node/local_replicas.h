@@ -84,7 +84,7 @@ class LocalReplicas final : private raft::Host::Handler {
 
  private:
   raft::StateMachine& CreateStateMachine(GroupId id, raft::Group& group) override;
-  bool AcceptsReplicaFrom(NodeId peer) override;
+  bool AcceptsReplicaFrom(NodeId peer, GroupId id) override;
   bool AcceptsRemovalFrom(NodeId peer, GroupId id,
                           const std::vector<raft::LogPosition>& history) override;
   bool AcceptsIncarnationFrom(NodeId peer) override { return dependencies_.contains_map_of(peer); }

@@ -45,9 +45,9 @@ class Host {
     // for as long; its methods may be called only after this call has returned.
     virtual StateMachine& CreateStateMachine(GroupId id, Group& group) = 0;
 
-    // False drops a message of `peer` that would create a replica. The peer repeats it. Must not
-    // change the host or a group.
-    virtual bool AcceptsReplicaFrom(NodeId /*peer*/) { return true; }
+    // False drops a message of `peer` that would create a replica of `id`. The peer repeats it.
+    // Must not change the host or a group.
+    virtual bool AcceptsReplicaFrom(NodeId /*peer*/, GroupId /*id*/) { return true; }
 
     // False drops a notice of `peer` that the local replica of `id` was removed. `history` is as in
     // Group::GetHistory. The replica keeps asking. Must not change the host or a group.

@@ -41,6 +41,7 @@ void RouteTable::PutRoute(const pb::Route& route) {
   boundary.prefix = position->first;
   if (is_new) hash_ordered_boundaries_[EncodeHashOrderKey(report.prefix())] = &boundary;
   directory.reports[{report.first_hash(), report.shard()}] = &report;
+  if (directory.reports.size() == 2) multi_report_directories_.insert(report.directory_id());
   ++directory.report_counts[&boundary];
   boundary.directory_ids.insert(report.directory_id());
   InvalidateDirectory(directory);
@@ -62,6 +63,7 @@ void RouteTable::RemoveRoute(ShardId shard, EntryId directory_id, NameHash first
     }
   }
   directory.reports.erase({first_hash, shard});
+  if (directory.reports.size() == 1) multi_report_directories_.erase(directory_id);
   if (directory.reports.empty()) directories_.erase(directory_id);
   reported_routes_.erase(position);
 }
@@ -115,6 +117,24 @@ std::vector<pb::Route> RouteTable::GetShardRoutes(ShardId shard) const {
     routes.push_back(position->second);
   }
   return routes;
+}
+
+std::vector<std::pair<pb::Route, pb::Route>> RouteTable::FindOverlaps(
+    absl::FunctionRef<bool(ShardId)> is_selected, size_t max_count) const {
+  std::vector<std::pair<pb::Route, pb::Route>> overlaps;
+  for (const EntryId directory_id : multi_report_directories_) {
+    if (overlaps.size() == max_count) break;
+    const pb::Route* previous = nullptr;
+    for (const auto& [key, report] : directories_.at(directory_id).reports) {
+      if (!is_selected(report->shard())) continue;
+      if (previous != nullptr && previous->last_hash() >= report->first_hash()) {
+        overlaps.emplace_back(*previous, *report);
+        break;
+      }
+      previous = report;
+    }
+  }
+  return overlaps;
 }
 
 std::optional<pb::Route> RouteTable::FindRoute(const RouteKey& key) const {

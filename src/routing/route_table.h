@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <optional>
@@ -41,6 +42,11 @@ class RouteTable {
   // As reported, ordered by directory id and first hash.
   std::vector<pb::Route> GetShardRoutes(ShardId shard) const;
   size_t GetRouteCount() const { return reported_routes_.size(); }
+
+  // Returns up to `max_count` pairs of reports that share a hash, at most one for each directory.
+  // Only the reports of the shards that satisfy `is_selected` count.
+  std::vector<std::pair<pb::Route, pb::Route>> FindOverlaps(
+      absl::FunctionRef<bool(ShardId)> is_selected, size_t max_count) const;
 
   // The queries below resolve overlaps, and may return a part of a reported range.
 
@@ -97,6 +103,7 @@ class RouteTable {
   uint64_t hash_seed_;
   std::map<ReportKey, pb::Route> reported_routes_;
   std::map<EntryId, Directory> directories_;
+  std::set<EntryId> multi_report_directories_;
   std::map<std::string, Boundary, std::less<>> boundaries_;
   // By EncodeHashOrderKey.
   absl::btree_map<std::string, const Boundary*> hash_ordered_boundaries_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "controller/forked_group.h"
 #include "node/cluster_map/map_adoption.h"
 
 namespace ridgeway {
@@ -29,14 +30,23 @@ bool AdoptionSurvey::PollMembers(const ClusterMap& other_map) {
     return answer != survey_->answers.end() && !(answer->second && waits_for_witnesses);
   };
   std::vector<NodeId> awaited_members;
+  std::vector<NodeId> foreign_members;  // Silent, and absent from `other_map`.
   std::vector<Address> query_addresses;
   for (const auto& [id, node] : map_.nodes()) {
     if (!IsClusterMember(node) || id == messenger_.local_node()) continue;
     const std::vector<Address> addresses = ListAddresses(other_map, id);
     if (std::ranges::any_of(addresses, has_answered)) continue;
     query_addresses.insert(query_addresses.end(), addresses.begin(), addresses.end());
-    if (!IsRemoved(FindSameNode(other_map, map_, id))) awaited_members.push_back(id);
+    const pb::NodeRecord* other_record = FindSameNode(other_map, map_, id);
+    if (IsRemoved(other_record) || IsForeignNodeRemoved(other_map, id)) continue;
+    const bool is_witness = std::ranges::any_of(
+        addresses, [&](const Address& address) { return survey_->answers.contains(address); });
+    (other_record == nullptr && !is_witness ? foreign_members : awaited_members).push_back(id);
   }
+  // They have joined this history after the branch. Too few for a quorum cannot have taken over
+  // its controller.
+  if (2 * std::ssize(foreign_members) > map_.FindGroup(kControllerGroup)->observed().voters_size())
+    awaited_members.insert(awaited_members.end(), foreign_members.begin(), foreign_members.end());
   if (awaited_members.empty() && now >= survey_->start_time + kMinSurveyDuration) return true;
 
   if (now >= survey_->next_query_time) {

@@ -19,6 +19,7 @@ class AdoptionSurvey {
       : loop_(loop), messenger_(messenger), map_(map), query_peer_(std::move(query_peer)) {}
 
   // Returns true once each member of the local map has answered, or is removed in `other_map`.
+  // Members that `other_map` lacks may be silent if they are fewer than a quorum of the controller.
   // Until then it queries them. A change of the local map starts the survey again.
   bool PollMembers(const ClusterMap& other_map);
 

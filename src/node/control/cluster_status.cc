@@ -90,16 +90,18 @@ class StatusBuilder {
     for (const auto& [id, node] : map_.nodes()) {
       if (IsClusterMember(node)) AddNode(node);
     }
+    FindOverlappingRoutes();
     status_.set_balancer_enabled(map_.settings().balancer_enabled());
     status_.set_controller_available(status_.controller().leader() != kNoNode);
     status_.set_partial_counters(!leaderless_shards_.empty());
     status_.set_serving(map_.GetRouteVersion(kFirstShard) > 0 && leaderless_shards_.empty() &&
                         offline_shards_.empty());
-    status_.set_settled(
-        status_.serving() && status_.controller_available() && !is_moving_ &&
-        !has_lagging_replica_ && !HasDamagedFile() && HasControllerMap() && down_nodes_.empty() &&
-        sole_scan_nodes_.empty() && map_.GetShardCount() >= active_node_count_ &&
-        min_voter_count_ >= std::min<size_t>(map_.settings().replica_count(), active_node_count_));
+    status_.set_settled(status_.serving() && status_.controller_available() && !is_moving_ &&
+                        !has_lagging_replica_ && !HasDamagedFile() && HasControllerMap() &&
+                        down_nodes_.empty() && overlapping_routes_.empty() &&
+                        sole_scan_nodes_.empty() && map_.GetShardCount() >= active_node_count_ &&
+                        min_voter_count_ >=
+                            std::min<size_t>(map_.settings().replica_count(), active_node_count_));
     AddWarnings();
     return std::move(status_);
   }
@@ -256,6 +258,24 @@ class StatusBuilder {
   bool IsScanAwaited(ScanActivity activity, bool has_recent_start) const {
     if (activity == ScanActivity::kTransient) return false;
     return has_recent_start || (activity != ScanActivity::kYoung && has_reading_scan_);
+  }
+
+  // The routes of a migration overlap only until its source has reported. If they stay, a rollback
+  // has erased the migration from one shard.
+  void FindOverlappingRoutes() {
+    if (!copy_.IsRouteTableCurrent()) return;
+    std::vector<bool> has_final_routes(map_.GetShardCount() + 1);
+    for (const pb::GroupStatus& shard : status_.shards()) {
+      const pb::ShardSummary& summary = shard.summary();
+      const ClusterMap::ShardRoutes& routes = map_.GetShardRoutes(shard.id());
+      has_final_routes[shard.id()] = shard.leader() != kNoNode && !summary.is_offline() &&
+                                     summary.route_version() + 1 == routes.version &&
+                                     routes.part_count == 0 && summary.intent_count() == 0 &&
+                                     summary.transaction_count() == 0;
+    }
+    overlapping_routes_ = copy_.route_table().FindOverlaps(
+        [&](ShardId shard) { return shard < has_final_routes.size() && has_final_routes[shard]; },
+        kMaxListedIdCount);
   }
 
   bool HasDamagedFile() const {
@@ -462,6 +482,13 @@ class StatusBuilder {
         "shards whose only leader lacks the entry that the cluster map records, and so serves no "
         "client (see \"A fork\" in operations.md)",
         refusing_shards);
+    for (auto [hidden, serving] : overlapping_routes_) {
+      if (hidden.version() > serving.version()) hidden.Swap(&serving);
+      status_.add_warnings(fmt::format(
+          "shards {0} and {1} both own {2} after a rollback, so its entries on shard {0} are "
+          "hidden (see \"A diverged replica\" in operations.md)",
+          hidden.shard(), serving.shard(), QuoteText(hidden.prefix())));
+    }
   }
 
   void AddGarbageWarnings() {
@@ -560,6 +587,7 @@ class StatusBuilder {
   std::set<NodeId> sole_scan_nodes_;
   std::set<NodeId> conflicting_nodes_;
   std::set<ShardId> shards_of_other_history_;  // With a leader that lacks the recorded entry.
+  std::vector<std::pair<pb::Route, pb::Route>> overlapping_routes_;
   size_t active_node_count_ = 0;
   size_t min_voter_count_ = SIZE_MAX;
   bool is_moving_ = false;

@@ -110,7 +110,8 @@ void ReplicaDirectory::HandleMessage(NodeId sender, const DiskVersion& disk_vers
                   {.position = {.term = GetFirstTerm(GetIncarnation(message.term))}});
   }
   if (replica == nullptr) {
-    if (!ShouldCreateReplica(message) || !host_.handler.AcceptsReplicaFrom(sender)) return;
+    if (!ShouldCreateReplica(message) || !host_.handler.AcceptsReplicaFrom(sender, message.group))
+      return;
     RIDGEWAY_COVER("raft.replica_created_by_peer");
     replica = &CreateReplica(message.group, sender);
   }

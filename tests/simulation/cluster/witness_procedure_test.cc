@@ -3,6 +3,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "node/rpc/controller_call.h"
 #include "simulation/cluster/cluster_fixture.h"
 
 namespace ridgeway::simulation {
@@ -34,6 +35,13 @@ class WitnessProcedureTest : public ClusterFixture {
       const bool is_voter = std::ranges::count(controller.replicas(), GetId(index)) > 0;
       (is_voter ? fork_indexes_ : other_indexes_).push_back(index);
     }
+  }
+
+  // The placement of shards depends on the ids, and not on the seed.
+  void AssignRoles(NodeId witness, NodeId rolled_back_node, NodeId stale_node) {
+    witness_index_ = GetIndex(witness);
+    fork_indexes_ = {GetIndex(rolled_back_node), GetIndex(stale_node)};
+    ASSERT_THAT(GetStatus().controller().replicas(), testing::UnorderedElementsAre(1, 2, 3));
   }
 
   void KillNodes(const std::vector<size_t>& indexes) {
@@ -122,6 +130,31 @@ class WitnessProcedureTest : public ClusterFixture {
     ExpectFilledDirectory("/data");
   }
 
+  // Returns the indexes of nodes that have joined the lost history, and are down. The witness is
+  // emptied. `ids_` gets their ids.
+  std::vector<size_t> AbandonHistoryWithJoinedNodes(size_t joined_count) {
+    std::vector<size_t> joined_indexes;
+    LoseMapChanges(2, /*are_others_running=*/true, [&] {
+      while (joined_indexes.size() < joined_count) {
+        joined_indexes.push_back(cluster_->AddNode());
+        simulator_.RunFor(10s);
+        ids_.push_back(GetId(joined_indexes.back()));
+      }
+    });
+    StartNodes(fork_indexes_);
+    StartNodes(other_indexes_);
+    StartWitness();
+    ReplaceWithEmptyNodes({witness_index_});
+    simulator_.RunFor(30s);
+    return joined_indexes;
+  }
+
+  size_t CountAdoptingNodes() {
+    return std::ranges::count_if(other_indexes_, [this](size_t index) {
+      return GetMapTermAt(index) == GetMapTermAt(fork_indexes_[0]);
+    });
+  }
+
   size_t witness_index_ = 0;
   std::vector<size_t> fork_indexes_;  // The first is rolled back, and the second is stale.
   std::vector<size_t> other_indexes_;
@@ -189,6 +222,43 @@ TEST_P(WitnessProcedureTest, EmptiedWitnessDoesNotGetTheIdOfANodeThatJoinedTheLo
   ASSERT_TRUE(cluster_->WaitUntilSettled()) << GetStatus().DebugString();
   ReplaceClient();
   ExpectFilledDirectory("/data");
+}
+
+TEST_P(WitnessProcedureTest, DeadNodeOfTheLostHistoryBlocksNoAdoption) {
+  AbandonHistoryWithJoinedNodes(1);
+  EXPECT_EQ(CountAdoptingNodes(), other_indexes_.size());
+}
+
+// They could be a quorum of the controller, so only the operator can excuse their silence.
+TEST_P(WitnessProcedureTest, RemovalOfDeadNodesOfTheLostHistoryPermitsTheAdoption) {
+  const std::vector<size_t> joined_indexes = AbandonHistoryWithJoinedNodes(2);
+  EXPECT_EQ(CountAdoptingNodes(), 0);
+  pb::ControlRequest request;
+  request.mutable_remove_node()->set_node(1000);
+  EXPECT_EQ(cluster_->ControlAt(fork_indexes_[0], request).code(), ErrorCode::kNotFound);
+  for (const size_t index : joined_indexes) {
+    request.mutable_remove_node()->set_node(ids_[index]);
+    ASSERT_EQ(cluster_->ControlAt(fork_indexes_[0], request).code(), ErrorCode::kOk);
+  }
+  simulator_.RunFor(30s);
+  EXPECT_EQ(CountAdoptingNodes(), other_indexes_.size());
+}
+
+TEST_P(WitnessProcedureTest, LateNodeOfTheLostHistoryIsNotAdmittedUnderASkippedId) {
+  const size_t joined_index = AbandonHistoryWithJoinedNodes(1).front();
+  ASSERT_GT(GetId(witness_index_), ids_[joined_index]);
+  const ClusterMap& map = cluster_->FindMember(fork_indexes_[0])->map_copy().map();
+  pb::ControllerRequest request;
+  pb::NodeReport& report = *request.mutable_report()->add_reports();
+  report.set_node(ids_[joined_index]);
+  report.set_address(cluster_->GetMachine(joined_index).GetAddress().ToString());
+  // Its first report, which precedes its detection of the conflict.
+  ASSERT_EQ(Await([&](auto done) {
+              CallController(cluster_->FindMember(fork_indexes_[0])->caller(), request, 1s, done);
+            }),
+            ErrorCode::kOk);
+  StartNodes({joined_index});
+  EXPECT_EQ(map.FindNode(ids_[joined_index]), nullptr);
 }
 
 // An expected failure, for the known issues in README.md.
@@ -302,6 +372,140 @@ TEST_P(WitnessProcedureTest, RevocationOfTheLostHistoryEndsWithItsMap) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, WitnessProcedureTest, GetTestSeeds());
+
+// Only the lost history has created the last shard.
+class LostShardTest : public WitnessProcedureTest {
+ protected:
+  static constexpr ShardId kLostShard = 5;
+
+  void SetUp() override {
+    StartClusterWithData(/*node_count=*/kLostShard - 1, /*replica_count=*/3);
+    AssignRoles(/*witness=*/2, /*rolled_back_node=*/1, /*stale_node=*/3);
+  }
+};
+
+// The next join would create a second group with its id.
+TEST_P(LostShardTest, RolledBackNodeGetsNoReplicaOfIt) {
+  const size_t rolled_back_index = fork_indexes_[0];
+  size_t joined_index = 0;
+  LoseMapChanges(2, /*are_others_running=*/true, [&] {
+    joined_index = cluster_->AddNode();
+    simulator_.RunFor(10s);
+    ASSERT_NE(cluster_->FindMember(rolled_back_index)->replicas().FindReplica(kLostShard), nullptr);
+  });
+  StartNodes(fork_indexes_);
+  StartNodes(other_indexes_);
+  StartNodes({joined_index});
+  StartWitness();
+  ReplaceWithEmptyNodes({witness_index_});
+  simulator_.RunFor(30s);
+  EXPECT_EQ(cluster_->FindMember(rolled_back_index)->replicas().FindReplica(kLostShard), nullptr);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostShardTest, GetTestSeeds());
+
+// A rollback erases a migration of /d from one of its two shards, and the operator keeps the writes
+// since the rollback.
+class ErasedMigrationTest : public WitnessProcedureTest {
+ protected:
+  void SetUp() override {
+    StartClusterWithData(/*node_count=*/7, /*replica_count=*/3);
+    AssignRoles(/*witness=*/1, /*rolled_back_node=*/2, /*stale_node=*/3);
+    const pb::StatusReply status = GetStatus();
+    for (const pb::GroupStatus& shard : status.shards()) {
+      const bool forks = std::ranges::all_of(fork_indexes_, [&](size_t index) {
+        return std::ranges::count(shard.replicas(), ids_[index]) > 0;
+      });
+      (forks ? forked_shard_ : intact_shard_) = shard.id();
+    }
+    ASSERT_NE(forked_shard_, 0);
+    ASSERT_NE(intact_shard_, 0);
+    FillDirectory("/d");
+  }
+
+  void MigrateDirectory(ShardId destination) {
+    pb::ControlRequest request;
+    request.mutable_migrate()->set_path("/d");
+    request.mutable_migrate()->set_destination(destination);
+    ASSERT_EQ(cluster_->ControlAt(witness_index_, request).code(), ErrorCode::kOk);
+    simulator_.RunFor(2s);
+  }
+
+  void EraseMigration(ShardId source, ShardId destination) {
+    MigrateDirectory(source);
+    LoseMapChanges(2, /*are_others_running=*/true, [&] { MigrateDirectory(destination); });
+    StartNodes(fork_indexes_);
+    ReplaceClient();
+  }
+
+  void EmptyAllWitnesses() {
+    StartNodes(other_indexes_);
+    StartWitness();
+    ReplaceWithEmptyNodes({witness_index_});
+    simulator_.RunFor(60s);
+    for (const size_t index : other_indexes_) {
+      if (std::ranges::none_of(cluster_->FindMember(index)->replicas().host().GetGroupStatuses(),
+                               &raft::GroupStatus::has_diverged)) {
+        continue;
+      }
+      ReplaceWithEmptyNodes({index});
+      simulator_.RunFor(60s);
+    }
+    ReplaceClient();
+  }
+
+  ShardId forked_shard_ = 0;
+  ShardId intact_shard_ = 0;
+};
+
+TEST_P(ErasedMigrationTest, StatusNamesTheDirectoryWithTwoOwners) {
+  EraseMigration(forked_shard_, intact_shard_);
+  EmptyAllWitnesses();
+  const pb::StatusReply status = GetStatus();
+  EXPECT_FALSE(status.settled());
+  EXPECT_THAT(status.warnings(), Contains(HasSubstr(fmt::format("shards {} and {} both own \"/d\"",
+                                                                forked_shard_, intact_shard_))));
+}
+
+// Expected failures, for the known issues in README.md.
+TEST_P(ErasedMigrationTest, KnownIssueWriteSinceTheRollbackStaysVisible) {
+  EraseMigration(forked_shard_, intact_shard_);
+  ASSERT_EQ(Create("/d/kept"), ErrorCode::kOk);
+  EmptyAllWitnesses();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Lookup("/d/kept"), ErrorCode::kOk), "/d/kept");
+}
+
+TEST_P(ErasedMigrationTest, KnownIssueStatusReportsADirectoryWithoutAnOwner) {
+  EraseMigration(intact_shard_, forked_shard_);
+  EmptyAllWitnesses();
+  ASSERT_NE(Lookup("/d/0"), ErrorCode::kOk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(GetStatus().settled()), "settled");
+}
+
+TEST_P(ErasedMigrationTest, KnownIssueShardOfTheLostHistoryHidesNoWrite) {
+  MigrateDirectory(forked_shard_);
+  size_t joined_index = 0;
+  LoseMapChanges(2, /*are_others_running=*/true, [&] {
+    joined_index = cluster_->AddNode();
+    simulator_.RunFor(10s);
+    const ShardId shard = cluster_->GetNodeCount();
+    MigrateDirectory(shard);
+  });
+  StartNodes(fork_indexes_);
+  ReplaceClient();
+  ASSERT_EQ(Create("/d/kept"), ErrorCode::kOk);
+  StartNodes({joined_index});
+  StartNodes(other_indexes_);
+  StartWitness();
+  ReplaceWithEmptyNodes({witness_index_});
+  simulator_.RunFor(30s);
+  ReplaceWithEmptyNodes({joined_index});
+  simulator_.RunFor(60s);
+  ReplaceClient();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Lookup("/d/kept"), ErrorCode::kOk), "/d/kept");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ErasedMigrationTest, GetTestSeeds());
 
 // The fork keeps its quorum without the witness and one more voter.
 class FiveVoterWitnessTest : public WitnessProcedureTest {
