@@ -22,6 +22,6 @@ The verification's rules are unchanged. The search is the one that `garbage enab
 **Cost.** With a backlog, `garbage disable` holds it in memory and reads the namespace, after the settings have changed. If that fails, as on nodes that are too full for a cut, the delivery stays suspended until a repetition, which may need `--skip-check`, and which postpones the backlog by a delay.
 A restore may read the backup once more. It refuses a harmless backup if the queue was off, and over 32,768 entries of a shard's earlier backlog have been delivered since.
 
-**Still open.** The data is freed if the file gets a queued location after the search, is removed while the command runs, or the command is that of 0.3.0. A restore into the same cluster refuses such a file, but one into a new cluster does not. With a backup of 0.3.0, it notices only the remembered deliveries.
+**Still open.** See [the faults of this fix](disable-search-gaps.md), which also changed its costs.
 
 **Tests.** `test_removal_with_queue_off.py`, with an expected failure for the open part, and `InterruptedDisableLeavesNoDeliverableEntryOfAFile`.

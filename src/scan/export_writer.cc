@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <climits>
 #include <cstdio>
 #include <utility>
@@ -28,14 +29,8 @@ bool HasOutputFileSize(off_t size_bytes) {
           errors.st_ino != output.st_ino);
 }
 
-bool IsOutputRegularFile() {
-  struct stat output = {};
-  return fstat(STDOUT_FILENO, &output) == 0 && S_ISREG(output.st_mode);
-}
-
 // Only the file's owner may do so, and some file systems refuse it. The export is valid anyway.
-void SetOutputFileMtime(int64_t start_time_ns) {
-  const int64_t mtime_ns = MakeExportMtimeNs(start_time_ns);
+void SetOutputFileMtime(int64_t mtime_ns) {
   const timespec mtime = {.tv_sec = mtime_ns / 1'000'000'000, .tv_nsec = mtime_ns % 1'000'000'000};
   const timespec times[] = {{.tv_sec = 0, .tv_nsec = UTIME_OMIT}, mtime};
   if (futimens(STDOUT_FILENO, times) == 0) return;
@@ -61,9 +56,17 @@ Status ExportWriter::Begin() {
 }
 
 Status ExportWriter::RecordStartTime(Session& session) {
-  if (!IsOutputRegularFile()) return Status();
-  RIDGEWAY_ASSIGN_OR_RETURN(time_ns, FetchIssueTimeNs(session));
-  start_time_ns_ = time_ns;
+  struct stat output = {};
+  if (fstat(STDOUT_FILENO, &output) != 0 || !S_ISREG(output.st_mode)) return Status();
+  RIDGEWAY_ASSIGN_OR_RETURN(clock, FetchExportClock(session));
+  if (!clock.issue_time_ns) return Status();
+  const int64_t time_ns = clock.MakeExportMtimeNs(*clock.issue_time_ns);
+  const int64_t mtime_ns = output.st_mtim.tv_sec * 1'000'000'000 + output.st_mtim.tv_nsec;
+  if (has_only_opening_brace_ || output.st_size == 0) {
+    start_time_ns_ = time_ns;
+  } else if (clock.IsExportMtime(mtime_ns)) {
+    start_time_ns_ = std::min(time_ns, mtime_ns);
+  }
   return Status();
 }
 

@@ -20,6 +20,7 @@ class ExportWriter {
   Status Begin();
 
   // Call it before the scan. If the output is a regular file, asks the cluster for its time.
+  // A file with contents keeps the start time of its first export, or gets none.
   Status RecordStartTime(Session& session);
 
   // Call it, if only with no lines, as soon as the root is found.

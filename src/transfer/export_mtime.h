@@ -6,23 +6,26 @@
 #include "admin/session.h"
 
 // The lines of an export have no date, so that equal trees give equal files. Its file's mtime is
-// the cluster's issue time at its start instead. Fixed digits below the millisecond distinguish
-// that mtime from the later one of a copy, or of a file that another program has written.
+// the cluster's issue time at its start instead. Digits below the millisecond, which are specific
+// to the cluster, distinguish that mtime from the later one of a copy, of a file that another
+// program has written, and of another cluster's export, which may have files that this one freed.
 namespace ridgeway {
 
-inline constexpr int64_t kExportMtimeModulusNs = 1'000'000;
-inline constexpr int64_t kExportMtimeRemainderNs = 271'828;
+struct ExportClock {
+  // Returns the latest time up to `start_time_ns` for which IsExportMtime holds.
+  int64_t MakeExportMtimeNs(int64_t start_time_ns) const {
+    return start_time_ns - (start_time_ns - remainder_ns) % kModulusNs;
+  }
 
-// Returns the latest time up to `start_time_ns` for which IsExportMtime holds.
-constexpr int64_t MakeExportMtimeNs(int64_t start_time_ns) {
-  return start_time_ns - (start_time_ns - kExportMtimeRemainderNs) % kExportMtimeModulusNs;
-}
+  bool IsExportMtime(int64_t mtime_ns) const { return mtime_ns % kModulusNs == remainder_ns; }
 
-constexpr bool IsExportMtime(int64_t mtime_ns) {
-  return mtime_ns % kExportMtimeModulusNs == kExportMtimeRemainderNs;
-}
+  static constexpr int64_t kModulusNs = 1'000'000;
 
-// The clock of the releases. Returns nothing if the node that answers does not know it.
-Result<std::optional<int64_t>> FetchIssueTimeNs(Session& session);
+  // The clock of the releases. Absent if the node that has answered does not know it.
+  std::optional<int64_t> issue_time_ns;
+  int64_t remainder_ns = 1;  // Odd, so that no rounded time has it.
+};
+
+Result<ExportClock> FetchExportClock(Session& session);
 
 }  // namespace ridgeway

@@ -278,6 +278,7 @@ std::vector<const EntryRecord*> UpdateFiles(Client& client,
 std::vector<const EntryRecord*> ImportFiles(Client& client,
                                             std::span<const EntryRecord* const> records,
                                             const ImportOptions& options, ImportTracker& tracker) {
+  options.on_batch_start();
   if (options.update) return UpdateFiles(client, records, options, tracker);
   CreateFiles(client, records, options, tracker);
   return {};

@@ -13,10 +13,11 @@ namespace ridgeway {
 namespace {
 
 // Returns pb::GarbageReply::forgotten_release_age_us. A leader of a release up to 0.3.0 omits that,
-// and one of 0.2.0 lists no delivery. Their releases are a delay old, unless that has been raised.
+// and one of 0.2.0 lists no delivery. The queue's timestamps date their releases, if it has any.
+// Otherwise those are a delay old, unless that has been raised.
 Result<std::optional<int64_t>> FindForgottenReleaseAgeUs(Session& session,
                                                          const pb::GarbageReply& queue,
-                                                         bool is_restricted) {
+                                                         bool is_restricted, int64_t now_us) {
   if (queue.has_forgotten_release_age_us()) return std::optional(queue.forgotten_release_age_us());
   const pb::GarbageQueueHeader& header = queue.header();
   const uint64_t max_acknowledged_count =
@@ -30,7 +31,14 @@ Result<std::optional<int64_t>> FindForgottenReleaseAgeUs(Session& session,
   if (static_cast<uint64_t>(freed.locations().objects_size()) >= max_acknowledged_count)
     return std::optional<int64_t>();
   const bool has_first_delay = header.settings().version() == 1;
-  return std::optional<int64_t>(has_first_delay ? header.settings().delay_s() * 1'000'000 : 0);
+  int64_t age_us = has_first_delay ? header.settings().delay_s() * 1'000'000 : 0;
+  request.set_list_from(header.next_sequence());
+  RIDGEWAY_ASSIGN_OR_RETURN(page, SendToShard(session, request));
+  for (const pb::GarbageTimestamp& timestamp : page.timestamps()) {
+    if (timestamp.end_sequence() >= header.deliverable_end())
+      age_us = std::max(age_us, now_us - timestamp.time_us());
+  }
+  return std::optional(age_us);
 }
 
 }  // namespace
@@ -44,9 +52,9 @@ Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
   std::optional<int64_t> time_ns;
   if (GetNewestSettings(queues).version() == 0) return time_ns;
   // The shards report ages. An export is dated by the cluster's clock, and a listing by any.
-  RIDGEWAY_ASSIGN_OR_RETURN(issue_time_ns, FetchIssueTimeNs(session));
+  RIDGEWAY_ASSIGN_OR_RETURN(clock, FetchExportClock(session));
   const int64_t local_time_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
-  int64_t now_ns = issue_time_ns.value_or(local_time_ns);
+  int64_t now_ns = clock.issue_time_ns.value_or(local_time_ns);
   if (!has_export_lines) now_ns = std::max(now_ns, local_time_ns);
   const int64_t inherited_time_us = GetNewestSettings(queues).inherited_release_time_us();
   for (const pb::GarbageReply& queue : queues) {
@@ -55,10 +63,11 @@ Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
           queue.wall_time_us() == 0 ? 0 : now_ns - queue.wall_time_us() * 1000;
       time_ns = std::max(time_ns, std::optional(inherited_time_us * 1000 + clock_offset_ns));
     }
-    RIDGEWAY_ASSIGN_OR_RETURN(age_us, FindForgottenReleaseAgeUs(session, queue, is_restricted));
+    RIDGEWAY_ASSIGN_OR_RETURN(
+        age_us, FindForgottenReleaseAgeUs(session, queue, is_restricted, now_ns / 1000));
     if (age_us) time_ns = std::max(time_ns, std::optional(now_ns - *age_us * 1000));
   }
-  const bool is_dated = !has_export_lines || IsExportMtime(source.mtime_ns().value_or(0));
+  const bool is_dated = !has_export_lines || clock.IsExportMtime(source.mtime_ns().value_or(0));
   if (is_dated && source.mtime_ns() > time_ns) time_ns.reset();
   return time_ns;
 }
@@ -76,15 +85,17 @@ bool MayHaveForgottenLocation(const EntryRecord& record, const ImportOptions& op
 Status MakeForgottenLocationError(const EntryRecord& record, const ImportOptions& options) {
   const std::string_view remedy =
       options.has_export_lines
-          ? "export directly to a file again, and import that file or a copy from 'cp -p' or "
+          ? "export this cluster directly to a file again, and import that file or a copy from 'cp "
+            "-p' or "
             "'rsync -t'; if the shards forget deliveries within seconds, stop the collectors "
-            "meanwhile"
+            "meanwhile; a shard of release 0.2.0, or of 0.3.0 at a delay of 0, dates no delivery, "
+            "so finish an upgrade first"
           : "write the listing again, and import it within an hour";
   return MakeArgumentError(
       "{} would get locations that may have been freed: the shards have forgotten earlier "
       "deliveries of the garbage queue, and neither the line's mtime_ns nor the input's "
       "modification time is later (a pipe has none, and neither a future mtime_ns nor the time of "
-      "an export's copy counts); {}",
+      "an export's copy or of another cluster's export counts); {}",
       QuoteText(record.path), remedy);
 }
 

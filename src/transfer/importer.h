@@ -43,6 +43,9 @@ struct ImportOptions {
   // May change each record before its import. Runs on one thread.
   std::function<void(EntryRecord&)> prepare_record = [](EntryRecord&) {};
 
+  // Precedes each batch of files, even if none needs a write. Runs on any thread.
+  std::function<void()> on_batch_start = [] {};
+
   // Gets the cluster's answer to the create or update of each file, on any thread.
   std::function<void(const EntryRecord&, ErrorCode)> on_write_result = [](const EntryRecord&,
                                                                           ErrorCode) {};

@@ -178,7 +178,7 @@ Status RunUnderReadOnlyGuard(Session& session, const InputIndex& input, const Im
     fields.flags |= AttributeFields::kShared;
     record.attribute_block = fields.Encode();
   };
-  options.on_write_result = [&](const EntryRecord&, ErrorCode) { monitor.PollIfDue(); };
+  options.on_batch_start = [&] { monitor.PollIfDue(); };
   Status status = write_entries(options);
   Status ending = monitor.CheckNoFileHasReleasedLocation(source);
   if (const Status release =

@@ -73,9 +73,13 @@ Status CheckNothingWasDelivered(const pb::GarbagePositions& positions, const Gar
 bool MayHaveForgottenDelivery(const pb::GarbagePositions& positions,
                               const pb::GarbageReply& queue) {
   const pb::GarbageQueueHeader& header = queue.header();
-  const uint64_t backlog_count = GetShardValue(positions.location_counts(), queue.shard());
-  const uint64_t earlier_removed_count =
-      GetShardValue(positions.next_sequences(), queue.shard()) - backlog_count;
+  const uint64_t next_sequence = GetShardValue(positions.next_sequences(), queue.shard());
+  // A backup of a release up to 0.3.0 has no counts.
+  const uint64_t backlog_count =
+      positions.location_counts().empty() && positions.settings().enabled()
+          ? next_sequence
+          : GetShardValue(positions.location_counts(), queue.shard());
+  const uint64_t earlier_removed_count = next_sequence - backlog_count;
   return backlog_count > kMaxFreedLocationCount &&
          header.next_sequence() - header.location_count() >
              earlier_removed_count + kMaxFreedLocationCount;
@@ -117,8 +121,15 @@ Status CheckNoDataWasFreed(const pb::GarbagePositions& positions, const GarbageR
       });
   // Without a complete record, the evidence is that the backup is younger than every delay since.
   const bool has_complete_record = is_same_cluster && !has_recovered_shard;
-  if (settings.enabled() || (!has_complete_record && settings.delay_s() > 0 &&
-                             settings.version() != positions.settings().version())) {
+  // A restore raises the version too. Without a recovery, this cluster's own record is complete.
+  const bool has_inherited_backup_settings =
+      !is_same_cluster && settings.inherited_version() != 0 &&
+      settings.inherited_version() == positions.settings().version() &&
+      std::ranges::all_of(queues,
+                          [](const pb::GarbageReply& queue) { return queue.incarnation() == 0; });
+  if (settings.enabled() ||
+      (!has_complete_record && !has_inherited_backup_settings && settings.delay_s() > 0 &&
+       settings.version() != positions.settings().version())) {
     RIDGEWAY_RETURN_IF_ERROR(CheckAge(positions, queues, settings.delay_s()));
   }
   if (!has_complete_record && positions.settings().enabled()) {
@@ -145,6 +156,9 @@ Status CheckDeliveriesOfEarlierBacklog(Session& session, const pb::GarbagePositi
       settings.version() <= backup_version + 1) {
     return {};
   }
+  // The search of a later 'garbage disable' has removed the earlier entries of the backup's files.
+  const bool may_have_unheld_entries =
+      !positions.settings().enabled() || GetUnsearchedVersion(settings) > backup_version;
   std::erase_if(queues, [&](const pb::GarbageReply& queue) {
     return queue.header().deliverable_end() <=
            GetShardValue(positions.deliverable_ends(), queue.shard());
@@ -157,13 +171,14 @@ Status CheckDeliveriesOfEarlierBacklog(Session& session, const pb::GarbagePositi
   // A collector can acknowledge during the suspension, so the counts must follow the lists.
   RIDGEWAY_ASSIGN_OR_RETURN(later_queues, DescribeGarbageQueues(session));
   for (const pb::GarbageReply& queue : later_queues) {
-    if (std::ranges::count(queues, queue.shard(), &pb::GarbageReply::shard) == 0 ||
+    if (!may_have_unheld_entries ||
+        std::ranges::count(queues, queue.shard(), &pb::GarbageReply::shard) == 0 ||
         !MayHaveForgottenDelivery(positions, queue)) {
       continue;
     }
     return MakeRefusal(fmt::format(
-        "the garbage queue may have been off since the backup, and shard {} has forgotten which "
-        "locations of its backlog it has delivered since then",
+        "the garbage queue was off at the backup or may have been disabled without a search since, "
+        "and shard {} has forgotten which locations of its backlog it has delivered since then",
         queue.shard()));
   }
   return walk_backup([&](std::string_view path, std::span<const Location> locations) {

@@ -25,7 +25,8 @@ using BackupWalker = std::function<Status(BackupFileVisitor visit)>;
 // CheckNoDataWasFreed assumes that a file of the backup queues its locations after `positions`. One
 // that is removed with the queue off does not, so an entry from before the backup can free its
 // data. If that is possible in the backup's own cluster, this compares the delivered locations with
-// those of the backup, and fails with invalid_argument for a match or a forgotten delivery.
+// those of the backup, and fails with invalid_argument for a match. It also does for a
+// forgotten delivery, if the queue was off at the backup or was disabled without a search.
 Status CheckDeliveriesOfEarlierBacklog(Session& session, const pb::GarbagePositions& positions,
                                        const BackupWalker& walk_backup);
 

@@ -181,6 +181,17 @@ pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies) {
   return newest;
 }
 
+uint64_t GetUnsearchedVersion(const pb::GarbageSettings& settings) {
+  if (settings.tracked_version() == settings.version()) return settings.unsearched_version();
+  return settings.enabled() ? settings.version() - 1 : settings.version();
+}
+
+void RaiseSettingsVersion(pb::GarbageSettings& settings, uint64_t version) {
+  settings.set_unsearched_version(GetUnsearchedVersion(settings));
+  settings.set_version(version);
+  settings.set_tracked_version(version);
+}
+
 bool MayDeliverLocations(const pb::GarbageReply& queue) {
   return queue.header().settings().enabled() || queue.header().location_count() > 0 ||
          queue.has_unqueued_trees();

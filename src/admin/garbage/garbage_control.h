@@ -40,6 +40,12 @@ Result<pb::GarbageReply> ReadCandidatePage(Session& session, ShardId shard, uint
 
 pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies);
 
+// Returns an upper bound of pb::GarbageSettings::unsearched_version.
+uint64_t GetUnsearchedVersion(const pb::GarbageSettings& settings);
+
+// Call it before any change of `enabled`. Keeps the result of GetUnsearchedVersion.
+void RaiseSettingsVersion(pb::GarbageSettings& settings, uint64_t version);
+
 // A disabled queue still delivers its backlog.
 bool MayDeliverLocations(const pb::GarbageReply& queue);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/cut/cluster_cut.h"
 #include "admin/cut/cut_retry.h"
 #include "admin/garbage/live_locations.h"
 #include "admin/output.h"
@@ -98,24 +99,32 @@ bool MayLackSettings(const GarbageReplies& queues) {
   return GetNewestSettings(queues).version() == 0 || HasSuspension(queues, kStartSuspension);
 }
 
-// Without the verification, an entry frees the data of an existing file with the queue on too.
-bool MayVerifyLocations(const pb::GarbageReply& queue) {
-  return queue.feature_version() >= kVerifiedGarbageFeatureVersion && MayDeliverLocations(queue);
+Status CancelEntriesOfExistingFiles(Session& session) {
+  return RetryIfReplicasMove(session, [&] {
+    // A transaction queues locations by the settings at its prepare. A cut waits for its commit.
+    RIDGEWAY_RETURN_IF_ERROR(ClusterCut::Begin(session).status());
+    return CancelLocationsOfExistingFiles(session);
+  });
 }
 
 Status CancelEntriesAfterDisable(Session& session) {
   return AddContext(
       "the backlog may have locations of existing files, so its delivery stays suspended; repeat "
       "'ridgeway garbage disable', if necessary with --skip-check",
-      RetryIfReplicasMove(session, [&] { return CancelLocationsOfExistingFiles(session); }));
+      CancelEntriesOfExistingFiles(session));
 }
 
-Status ConfigureQueues(Session& session, bool enabled, std::optional<uint64_t> delay_s) {
+enum class QueueChange { kEnable, kDisableAfterSearch, kDisableWithoutSearch };
+
+Status ConfigureQueues(Session& session, QueueChange change, std::optional<uint64_t> delay_s) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
   pb::GarbageSettings settings = GetNewestSettings(queues);
-  settings.set_version(settings.version() + 1);
-  settings.set_enabled(enabled);
+  RaiseSettingsVersion(settings, settings.version() + 1);
+  if (change == QueueChange::kDisableWithoutSearch && settings.enabled())
+    settings.set_unsearched_version(settings.version());
+  settings.set_enabled(change == QueueChange::kEnable);
   settings.set_delay_s(delay_s.value_or(settings.delay_s()));
+  if (MayHaveOldNodes(queues)) ClearFieldsUnknownToOldNodes(settings);
   return StoreGarbageSettings(session, settings);
 }
 
@@ -129,31 +138,56 @@ Status EnableGarbageQueues(Session& session, std::optional<uint64_t> delay_s, bo
   if (searches) RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, kSearchSuspension));
   Status status = searches ? EnsureOwnersAreUnique(session) : Status();
   if (status.ok()) status = ExtendRestoreSuspensions(session);
-  if (status.ok()) status = ConfigureQueues(session, /*enabled=*/true, delay_s);
+  if (status.ok()) status = ConfigureQueues(session, QueueChange::kEnable, delay_s);
   if (!searches && !HasSuspension(queues, kSearchSuspension)) return status;
   Status resumption = ResumeGarbageDelivery(session, kSearchSuspension);
   return status.ok() ? resumption : status;
 }
 
-// The search follows the new settings, since each earlier removal may add an entry.
+// The first search protects a file that is removed as soon as the queue is off, and its failure
+// changes nothing. The second one finds the entries that were added before the new settings.
 Status DisableGarbageQueues(Session& session, bool skips_search) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-  const bool searches = !skips_search && std::ranges::any_of(queues, MayVerifyLocations);
-  if (searches) RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, kDisableSuspension));
-  RIDGEWAY_RETURN_IF_ERROR(ConfigureQueues(session, /*enabled=*/false, std::nullopt));
-  if (HasSuspension(queues, kDisableSuspension))
-    return EndForeignDisableSuspension(session, skips_search);
-  if (!searches) return {};
+  const bool was_interrupted = HasSuspension(queues, kDisableSuspension);
+  if (skips_search || (!was_interrupted && std::ranges::none_of(queues, MayDeliverLocations))) {
+    RIDGEWAY_RETURN_IF_ERROR(
+        ConfigureQueues(session, QueueChange::kDisableWithoutSearch, std::nullopt));
+    return was_interrupted ? ResumeGarbageDelivery(session, kDisableSuspension) : Status();
+  }
+  RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, kDisableSuspension));
+  if (const Status search = CancelEntriesOfExistingFiles(session); !search.ok()) {
+    if (!was_interrupted)
+      WarnIfStillSuspended(kDisableSuspension, ResumeGarbageDelivery(session, kDisableSuspension));
+    return AddContext(
+        "the settings are unchanged, because the backlog may have locations of existing files; "
+        "repeat the command with fewer concurrent writes or backups, or with --skip-check",
+        search);
+  }
+  RIDGEWAY_RETURN_IF_ERROR(
+      ConfigureQueues(session, QueueChange::kDisableAfterSearch, std::nullopt));
+  if (was_interrupted) return EndForeignDisableSuspension(session);
   RIDGEWAY_RETURN_IF_ERROR(CancelEntriesAfterDisable(session));
   return ResumeGarbageDelivery(session, kDisableSuspension);
 }
 
-Status EndForeignDisableSuspension(Session& session, bool skips_search) {
+Status EndForeignDisableSuspension(Session& session) {
   // The interrupted command may have reached only some shards.
   RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, kDisableSuspension));
-  if (!skips_search) RIDGEWAY_RETURN_IF_ERROR(CancelEntriesAfterDisable(session));
+  RIDGEWAY_RETURN_IF_ERROR(CancelEntriesAfterDisable(session));
   RIDGEWAY_RETURN_IF_ERROR(RestartGarbageDelay(session));
   return ResumeGarbageDelivery(session, kDisableSuspension);
+}
+
+bool MayHaveOldNodes(const GarbageReplies& queues) {
+  return std::ranges::all_of(queues, [](const pb::GarbageReply& queue) {
+    return queue.feature_version() < kVerifiedGarbageFeatureVersion;
+  });
+}
+
+void ClearFieldsUnknownToOldNodes(pb::GarbageSettings& settings) {
+  settings.clear_inherited_release_time_us();
+  settings.clear_unsearched_version();
+  settings.clear_tracked_version();
 }
 
 Status StoreGarbageSettings(Session& session, const pb::GarbageSettings& settings) {

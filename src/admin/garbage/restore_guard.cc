@@ -19,8 +19,12 @@ namespace {
 constexpr Duration kClusterTimeTimeout = 10s;
 
 // Returns a wall time before which all locations that the backup's cluster has freed were released,
-// or 0 if there are none. A restore refuses a backup after which a later one can have been freed.
-int64_t GetFreedReleaseTimeUs(const pb::GarbagePositions& positions) {
+// or 0 if there are none. Its collectors may have run until the wall time `now_us`.
+int64_t GetFreedReleaseTimeUs(const pb::GarbagePositions& positions, int64_t now_us) {
+  const int64_t due_time_us =
+      now_us - static_cast<int64_t>(positions.settings().delay_s()) * 1'000'000;
+  if (positions.settings().enabled() && due_time_us > positions.wall_time_us())
+    return std::max(positions.settings().inherited_release_time_us(), due_time_us);
   const bool has_queued_locations = std::ranges::any_of(
       positions.next_sequences(), [](const auto& item) { return item.second > 0; });
   return std::max(
@@ -54,24 +58,30 @@ std::optional<pb::GarbageSettings> RestoreGuard::GetRestoredSettings(
     return std::nullopt;
   }
   const int64_t release_time_us =
-      std::max(settings.inherited_release_time_us(), GetFreedReleaseTimeUs(metadata_.garbage()));
+      may_have_old_nodes_ ? 0
+                          : std::max(settings.inherited_release_time_us(),
+                                     GetFreedReleaseTimeUs(metadata_.garbage(), start_time_us_));
   if (!is_newer && release_time_us == settings.inherited_release_time_us()) return std::nullopt;
   if (settings.version() == 0) {
     settings = backup_settings;
   } else {
-    settings.set_version(std::max(settings.version(), backup_settings.version()) + 1);
+    RaiseSettingsVersion(settings, std::max(settings.version(), backup_settings.version()) + 1);
   }
   if (is_newer) {
     settings.set_inherited_version(backup_settings.version());
     settings.set_inherited_delay_s(backup_settings.delay_s());
   }
   settings.set_inherited_release_time_us(release_time_us);
+  if (may_have_old_nodes_) ClearFieldsUnknownToOldNodes(settings);
   return settings;
 }
 
 Status RestoreGuard::ObserveQueues(bool restores_settings) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
   final_settings_ = initial_settings_ = GetNewestSettings(queues);
+  for (const pb::GarbageReply& queue : queues)
+    start_time_us_ = std::max(start_time_us_, queue.wall_time_us());
+  may_have_old_nodes_ = MayHaveOldNodes(queues);
   if (restores_settings) {
     final_settings_ = GetRestoredSettings(initial_settings_).value_or(initial_settings_);
   }
@@ -207,8 +217,7 @@ Status ResumeAfterInterruption(Session& session, std::string_view reason) {
         reason);
   }
   if (reason == kStartSuspension) return EndStartSuspension(session);
-  if (reason == kDisableSuspension)
-    return EndForeignDisableSuspension(session, /*skips_search=*/false);
+  if (reason == kDisableSuspension) return EndForeignDisableSuspension(session);
   if (reason == kSharingSuspension || reason.starts_with(kRestorePrefix)) {
     return RestoreSuspension::EndForeignSuspension(session, std::string(reason));
   }

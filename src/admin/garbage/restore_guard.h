@@ -77,6 +77,8 @@ class RestoreGuard {
   const bool accepts_freed_data_;
   pb::GarbageSettings initial_settings_;
   pb::GarbageSettings final_settings_;  // Unless another command changes them.
+  int64_t start_time_us_ = 0;           // The cluster's wall time at ObserveQueues.
+  bool may_have_old_nodes_ = false;
   bool may_deliver_ = false;
   bool has_backlog_ = false;
   bool refuses_copies_ = true;

@@ -3,6 +3,7 @@
 import json
 import time
 
+import pytest
 import ridgeway
 
 from test_export_to_file import start_export
@@ -40,3 +41,46 @@ def test_merge_of_another_backup_keeps_the_inherited_delay(create_cluster, tmp_p
     source.run("backup", tmp_path / "second")
     restored.run("restore", tmp_path / "second", "--merge")
     assert restored.run_json("garbage", "status")["delay_s"] == 86400
+
+
+def test_merge_of_a_later_backup_can_be_repeated_after_the_delay(create_cluster, tmp_path):
+    source, restored = create_cluster(node_count=1), create_cluster(node_count=1)
+    source.run("garbage", "enable", "--delay", 1)
+    source.run("create", "/deleted", "--location", "7:1")
+    source.run("rm", "/deleted")
+    source.run("garbage", "disable")
+    for name in ["first", "second"]:
+        source.run("backup", tmp_path / name)
+        restored.run("restore", tmp_path / name, "--merge")
+    time.sleep(1.1)
+    restored.run("restore", tmp_path / "second", "--merge")
+
+
+def export_and_free_file(source, export_path):
+    with ridgeway.Client(source.config_path, timeout=60) as client:
+        create_files(client, "/data", [1])
+        with start_export(source, "/data", export_path) as process:
+            assert process.wait() == 0
+        client.delete("/data/1")
+        assert drain_garbage(source, client) == [1]
+
+
+def test_import_refuses_a_location_that_was_freed_after_the_backup(create_cluster, tmp_path):
+    source, restored = create_cluster(node_count=1), create_cluster(node_count=1)
+    source.run("garbage", "enable", "--delay", 0)
+    source.run("backup", tmp_path / "backup")
+    export_and_free_file(source, tmp_path / "export.jsonl")
+    restored.run("restore", tmp_path / "backup", "--accept-freed-data")
+    result = restored.run("import", tmp_path / "export.jsonl", expected_status=1)
+    assert "may have been freed" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="--path inherits no settings")
+def test_import_refuses_a_freed_location_after_the_restore_of_a_path(create_cluster, tmp_path):
+    source, restored = create_cluster(node_count=1), create_cluster(node_count=1)
+    source.run("garbage", "enable", "--delay", 0)
+    export_and_free_file(source, tmp_path / "export.jsonl")
+    source.run("garbage", "enable", "--delay", 3600)
+    source.run("backup", tmp_path / "backup")
+    restored.run("restore", tmp_path / "backup", "--path", "/data")
+    restored.run("import", tmp_path / "export.jsonl", expected_status=1)

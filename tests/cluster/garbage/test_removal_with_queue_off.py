@@ -1,5 +1,8 @@
 """An earlier entry of the backlog does not free a file that is removed with the queue off."""
 
+import concurrent.futures
+import threading
+
 import pytest
 import ridgeway
 
@@ -74,3 +77,47 @@ def test_disable_keeps_the_record_of_an_unacknowledged_delivery(cluster, client)
     cluster.run("garbage", "disable")
     result = cluster.run("import", "-", stdin=b"path,locations\n/new,7:2\n", expected_status=1)
     assert "has delivered" in result.stderr
+
+
+def queue_large_backlog(client):
+    for index in range(33):
+        client.create("/large", locations=[(8, 1000 * index + offset) for offset in range(1000)])
+        client.delete("/large")
+
+
+@pytest.mark.parametrize("commands, expected_status", [
+    (["enable", "enable"], 0), (["disable"], 0), (["disable", "enable"], 0),
+    (["disable --skip-check", "enable", "enable"], 1)])
+def test_forgotten_delivery_matters_only_after_a_disable_without_a_search(
+        cluster, client, tmp_path, commands, expected_status):
+    queue_large_backlog(client)
+    cluster.run("backup", tmp_path / "backup")
+    assert len(drain_garbage(cluster, client, held_count=1)) == 33_001
+    cluster.run("garbage", "enable", "--delay", 3600)
+    client.remove_tree("/kept", permanent=True)
+    for command in commands:
+        cluster.run("garbage", *command.split())
+    result = cluster.run("restore", tmp_path / "backup", "--path", "/kept",
+                         expected_status=expected_status)
+    assert ("has forgotten" in result.stderr) == (expected_status == 1)
+
+
+def test_disable_finds_the_release_of_a_concurrent_rename_between_shards(cluster, client):
+    stop_event = threading.Event()
+
+    def replace_copies(index):
+        while not stop_event.is_set():
+            client.create(f"/kept/copy{index}", locations=[(7, 1)], replace=True)
+            client.create(f"/new{index}")
+            client.rename(f"/new{index}", f"/kept/copy{index}", replace=True)
+
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        futures = [executor.submit(replace_copies, index) for index in range(8)]
+        try:
+            for _ in range(20):
+                cluster.run("garbage", "enable", "--skip-check")
+                assert cluster.run_json("garbage", "disable")["location_count"] == 1  # Object 2.
+        finally:
+            stop_event.set()
+        for future in futures:
+            future.result()

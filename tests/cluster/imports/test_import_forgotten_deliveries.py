@@ -187,16 +187,74 @@ def test_import_refuses_a_recent_copy_of_an_outdated_export(cluster, tmp_path):
     assert "may have been freed" in cluster.run("import", copy_path, expected_status=1).stderr
 
 
-def test_import_accepts_a_current_export_with_its_own_mtime(cluster, create_cluster, tmp_path):
-    source_cluster = create_cluster(node_count=1)
-    with ridgeway.Client(source_cluster.config_path, timeout=60) as client:
-        client.create("/old", locations=[(7, 9)], mtime_ns=1)
+def append_export(cluster, path, output_path):
+    with open(output_path, "ab") as output:
+        subprocess.run([get_program_path("ridgeway"), "--config", cluster.config_path, "export",
+                        path], stdout=output, check=True)
+
+
+def test_import_accepts_a_current_export_with_its_own_mtime(cluster, tmp_path):
     export_path, copy_path = tmp_path / "export.jsonl", tmp_path / "copy.jsonl"
-    with start_export(source_cluster, "/", export_path) as process:
-        assert process.wait() == 0
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        client.mkdir("/old")
+        client.create("/old/file", locations=[(7, 9)], mtime_ns=1)
+        for path in ["/old", "/kept"]:
+            append_export(cluster, path, export_path)
+        client.delete("/old/file")
     shutil.copy2(export_path, copy_path)
     cluster.run("import", copy_path)
-    assert cluster.export_entries()["/old"]["locations"] == [{"server": 7, "object": 9}]
+    assert cluster.export_entries()["/old/file"]["locations"] == [{"server": 7, "object": 9}]
+
+
+def test_import_refuses_a_new_export_of_another_cluster(cluster, create_cluster, tmp_path):
+    standby = create_cluster(node_count=1)
+    standby.run("import", tmp_path / "freed.jsonl")
+    append_export(standby, "/freed", tmp_path / "standby.jsonl")
+    result = cluster.run("import", tmp_path / "standby.jsonl", expected_status=1)
+    assert "may have been freed" in result.stderr
+
+
+@pytest.mark.parametrize("has_export_mtime", [False, True])
+def test_appended_export_makes_no_earlier_line_current(cluster, tmp_path, has_export_mtime):
+    export_path = tmp_path / "freed.jsonl"
+    if has_export_mtime:
+        append_export(cluster, "/kept", tmp_path / "current.jsonl")
+        mtime_ns = (tmp_path / "current.jsonl").stat().st_mtime_ns - 600 * 10**9
+        os.utime(export_path, ns=(mtime_ns, mtime_ns))
+    append_export(cluster, "/kept", export_path)
+    assert "may have been freed" in cluster.run("import", export_path, expected_status=1).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy lacks the export's time")
+def test_import_refuses_a_copied_line_whose_mtime_was_in_the_future(cluster, tmp_path):
+    copy_path = shutil.copyfile(tmp_path / "future.jsonl", tmp_path / "copy.jsonl")
+    os.utime(copy_path, (time.time() + 2 * 86400,) * 2)  # As for a copy two days later.
+    cluster.run("import", copy_path, expected_status=1)
+
+
+def test_import_reads_the_queue_while_its_lines_are_unchanged(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    cluster.run("garbage", "enable", "--delay", 0)
+    config_path = cluster.issue_config(tmp_path, "writer", "--write", "/data")
+    input_path = tmp_path / "input.csv"
+    # No line needs a write. Their errors fill a pipe, whose reader thus paces the import.
+    input_path.write_text("path,version,locations\n" + "".join(
+        f"/data/missing{index},1,7:{index}\n" for index in range(60_000)))
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        client.mkdir("/data")
+        with subprocess.Popen([get_program_path("ridgeway"), "--config", config_path, "import",
+                               input_path, "--update", "--keep-going", "--threads", "1"],
+                              stderr=subprocess.PIPE) as process:
+            for round_index in range(3):
+                for _ in range(15_000):
+                    assert process.stderr.readline()
+                for index in range(20 * round_index, 20 * round_index + 20):
+                    client.create("/other", locations=[(8, 1000 * index + offset)
+                                                       for offset in range(1000)])
+                    client.delete("/other")
+                assert len(drain_garbage(cluster, client)) == 20_000
+                time.sleep(0.5)  # The next read of the queue is then due.
+            assert b"may have been freed" not in process.stderr.read()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a listing has no date")

@@ -67,7 +67,8 @@ TEST_F(GarbageSuspensionTest, InterruptedDisableLeavesNoDeliverableEntryOfAFile)
       });
       actor.Sleep(100ms);
       nlohmann::json status = FetchGarbageStatus(actor);
-      if (!status["enabled"] && status["location_count"] != 0) {
+      EXPECT_TRUE(status["enabled"] || status["location_count"] == 0);
+      if (!status["enabled"] && !status["suspensions"].empty()) {
         EXPECT_THAT(status["suspensions"].get<std::vector<std::string>>(), Contains("disable"));
         RunSuccessfully(actor,
                         ++suspended_count % 2 == 0 ? "garbage resume disable" : "garbage disable");
