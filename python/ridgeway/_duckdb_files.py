@@ -1,20 +1,14 @@
-"""Recognizes the calls of DuckDB, which expects a file to exist from its `open` on.
+"""Guesses which `write` is the last one of a compressed file, which DuckDB never closes.
 
-It also never closes a compressed file, so only its last `write` can report a refused commit.
+Only that `write` can report a refused commit. DuckDB does not document these symbols, so a guess
+may only make the finalizer's commit happen earlier. If it is wrong, the next `write` raises.
 """
 
 from __future__ import annotations
 
 import sys
-from typing import TYPE_CHECKING
-
-from fsspec.spec import AbstractFileSystem
 
 from ridgeway._call_stack import read_native_symbols
-from ridgeway._unclosed_writers import open_writers
-
-if TYPE_CHECKING:
-    from ridgeway._writers import FileWriter
 
 _FILE_SYSTEM_SYMBOL = b"6duckdb16PythonFilesystem"
 # After a failed query, a destructor closes the compressor instead.
@@ -40,17 +34,3 @@ def is_last_compressed_write(byte_count: int) -> bool:
     is_gzip_trailer = (byte_count == _GZIP_TRAILER_BYTES and _GZIP_CLOSE_SYMBOL in symbols
                        and _GZIP_FLUSH_SYMBOL not in symbols)
     return _CSV_CLOSE_SYMBOL in symbols and (is_gzip_trailer or _ZSTD_CLOSE_SYMBOL in symbols)
-
-
-def find_duckdb_writer(file_system: AbstractFileSystem, path: str) -> FileWriter | None:
-    """Returns DuckDB's open writer of `path`, but only if the caller is DuckDB too."""
-    if "duckdb" not in sys.modules:
-        return None
-    writers = [writer for reference in open_writers.keyrefs()
-               if (writer := reference()) is not None and writer.is_opened_by_duckdb
-               and writer.fs is file_system and not writer.closed]
-    if not writers or not is_called_by_duckdb():
-        return None
-    resolved_path = file_system._follower.resolve(path)[0]
-    return next((writer for writer in reversed(writers)
-                 if writer.order.file.path == resolved_path), None)

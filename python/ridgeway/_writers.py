@@ -142,7 +142,7 @@ class FileWriter(io.BufferedIOBase):
         self.has_last_write_failed = False  # Or it was the end of a wrapper's failed block.
         self.has_failed_tar_block = False  # Since the last write.
         self.has_received_write = False  # Of any length.
-        self.is_opened_by_duckdb = is_called_by_duckdb()
+        self._is_opened_by_duckdb = is_called_by_duckdb()
         self._object = NewObject(store, file_system.client)
         self._output: Any = self._object  # Or a compressor that writes to it.
         self.written_bytes = 0
@@ -268,8 +268,8 @@ class FileWriter(io.BufferedIOBase):
                                        and not self._has_failed_block())
         if self._is_archive and is_called_by_zip_member_close():
             self._record_member_close()
-        if self.is_opened_by_duckdb and is_last_compressed_write(len(data)):
-            self._finish()
+        if self._is_opened_by_duckdb and self.autocommit and is_last_compressed_write(len(data)):
+            self._finish_unclosed()
         return len(data)
 
     def flush(self) -> None:

@@ -27,7 +27,6 @@ from ridgeway._arrow_copy import adapt_arrow_copy
 from ridgeway._cache_files import adapt_cache_files, download_cached_copy
 from ridgeway._call_stack import find_wrapper_exception, is_called_by_cache_download
 from ridgeway._contents import Contents, FileReader
-from ridgeway._duckdb_files import find_duckdb_writer
 from ridgeway._errors import is_refusal
 from ridgeway._links import (MISSING_PATH_ERRNOS, UNREADABLE_TARGET_ERRNOS, LinkFollower,
                              create_missing_path_error)
@@ -186,8 +185,6 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         """Describes the target of a symbolic link, whereas a listing describes the link."""
         path = self._strip_protocol(path)
-        if (writer := find_duckdb_writer(self, path)) is not None:
-            return {"name": path, "size": writer.tell(), "type": "file"}
         follower = self._follower
         link_path, entry = follower.resolve_existing(path, follows_last_link=False)
         if not entry._has_attributes or entry.link_target is None:
@@ -657,8 +654,6 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         paths = [name for item in (path if isinstance(path, list) else [path])
                  for name in self._expand_removal(item, maxdepth if recursive else None)]
         if len(paths) == 1:
-            if (writer := find_duckdb_writer(self, paths[0])) is not None:
-                return writer.discard()  # As after any failed write, a former file stays.
             return self._follower.change_entry(
                 paths[0], lambda name: self._remove_paths([name], recursive, maxdepth))
         self._remove_paths(self._resolve_removals(paths), recursive, maxdepth)
