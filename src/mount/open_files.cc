@@ -34,8 +34,10 @@ Async<Result<HandleId>> FileSystem::Open(NodeId id, OpenMode mode, ThreadId thre
       RIDGEWAY_CO_RETURN_IF_ERROR(co_await VerifyDirectory(node->parent, requested_at));
       RIDGEWAY_CO_RETURN_IF_ERROR(status);
     }
-    if (node->file && node->file->has_diverged && mode.can_write && !mode.is_append) {
-      co_return MakeStaleError();
+    if (OpenFile* const file = node->file.get(); file && mode.can_write) {
+      if (file->has_diverged && !mode.is_append) co_return MakeStaleError();
+      // A child of the killed writer still has its descriptor.
+      if (file->overwrite && file->overwrite->IsAbandoned()) std::ignore = co_await Publish(node);
     }
     handle_id = AddHandle(node, mode);
     handles_.at(handle_id).opening_thread = thread;
@@ -151,15 +153,7 @@ Async<Status> FileSystem::PublishAtClose(Handle& handle, ThreadId thread) {
     const auto writer = file.overwrite->is_killed_by_process.find(caller.first);
     if (writer == file.overwrite->is_killed_by_process.end()) co_return Status();
     writer->second = caller.second;
-    // A child that has only inherited the descriptor can delay the Release for any time.
-    if (file.overwrite->IsAbandoned() && !node->is_unlinked) {
-      spdlog::warn("{} keeps its former contents, because its writer was killed",
-                   QuoteText(calls_.GetPath(Target(node))));
-      const Status error(ErrorCode::kIoError);
-      DiscardDraft(*node, error);
-      file.rename_error = Status();
-      co_return error;
-    }
+    // A child that has inherited the descriptor can still continue the overwrite.
     if (caller.second) co_return Status();
   }
   const Status status = co_await Publish(node, PartialAppendPolicy::kKeep, &handle);
@@ -185,8 +179,9 @@ Async<Status> FileSystem::Release(HandleId handle_id) {
     if (ends_draft) DiscardDraft(*node, std::exchange(file.close_error, Status()));
   } else if (ends_draft || (handle.has_changes && (is_last_writer || !file.overwrite))) {
     // A shared mapping can write after the last close.
+    const bool is_abandoned = file.overwrite && file.overwrite->IsAbandoned();
     status = co_await Publish(node, PartialAppendPolicy::kKeep, &handle);
-    if (!status.ok() && !file.is_dirty) RecordUnreportedError(*node, status);
+    if (!status.ok() && !file.is_dirty && !is_abandoned) RecordUnreportedError(*node, status);
   }
   // The remaining handles publish a refused draft, and get the error if it is discarded.
   if (handle.has_changes && file.is_dirty && !(status.ok() && file.close_error.ok())) {

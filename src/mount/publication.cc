@@ -84,6 +84,13 @@ Async<Status> FileSystem::Publish(NodePointer node, PartialAppendPolicy policy,
                                   const Handle* caller) {
   OpenFile& file = *node->file;
   if (!file.is_dirty || node->is_unlinked) co_return Status();
+  if (file.overwrite && file.overwrite->IsAbandoned()) {
+    spdlog::warn("{} keeps its former contents, because its writer was killed",
+                 QuoteText(calls_.GetPath(Target(node))));
+    const Status error(ErrorCode::kIoError);
+    DiscardDraft(*node, error);
+    co_return error;
+  }
   // Another client's append could otherwise come between the parts of one `write`.
   if (file.partial_append &&
       (policy == PartialAppendPolicy::kPublish || file.partial_append->call->has_ended)) {

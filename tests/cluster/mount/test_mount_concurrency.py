@@ -159,6 +159,24 @@ def test_other_writes_outlive_their_process(mount, other_mount, former, mode, st
     assert (other_mount / "file").read_bytes() == expected
 
 
+@pytest.mark.parametrize("header", ["", "header "])
+def test_child_continues_the_overwrite_of_a_killed_launcher(mount, other_mount, header):
+    (mount / "log").write_bytes(b"former")
+    launcher = subprocess.Popen([sys.executable, "-c", f"""
+import os, subprocess
+log = open({str(mount / "log")!r}, "w")
+print(end={header!r}, file=log, flush=True)
+subprocess.Popen(["cat"], stdout=log)
+os.kill(os.getpid(), 15)"""], stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+    assert launcher.wait(timeout=120) < 0
+    launcher.stdin.write(b"result")
+    launcher.stdin.close()
+    with launcher.stderr:
+        assert launcher.stderr.read() == b""
+    wait_until(lambda: (other_mount / "log").read_text() == f"{header}result", "the child's output")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the child may still continue it")
 def test_killed_overwrite_ends_before_the_exit_of_a_child(mount):
     (mount / "file").write_bytes(b"former")
     read_end, write_end = os.pipe()
