@@ -69,7 +69,9 @@ class _SyncingWriter:
         self._path = os.path.abspath(path)
         self._staging_path = os.path.abspath(staging_path)
         self._directory = Path(path).parent.resolve()
-        os.makedirs(os.path.dirname(staging_path), exist_ok=True)
+        if not os.path.isdir(staging_directory := os.path.dirname(staging_path)):
+            _check_mounted(staging_directory)
+            os.makedirs(staging_directory, exist_ok=True)
         # A forked child would write buffered bytes again. An exiting interpreter has no `open`.
         descriptor = _open_unnamed_file(os.path.dirname(staging_path))
         self._has_name = descriptor is None
@@ -147,7 +149,7 @@ def _check_mounted(directory: str) -> None:
     for mount_point in [os.path.realpath(path) for path in _read_mount_points(_FSTAB_PATH)]:
         if (mount_point != "/" and Path(mount_point) in ancestors
                 and mount_point not in _read_mount_points("/proc/self/mounts")):
-            raise OSError(errno.EIO, "the object store's directory is missing, because "
+            raise OSError(errno.EIO, "cannot create the object store's directory, because "
                           f"{mount_point!r} of {_FSTAB_PATH} is not mounted", directory)
 
 
@@ -232,8 +234,6 @@ class FsspecObjectStore:
         elif must_exist or self._has_seen_root:
             raise OSError(errno.EIO, "the object store's directory is missing, although the store "
                           "is in use; mount or create it", root)
-        else:
-            _check_mounted(root)
 
     def read_range(self, location: Location, start: int, end: int) -> bytes:
         path = self._get_path(location)

@@ -241,7 +241,10 @@ Result<std::shared_ptr<StagedObject>> DirectoryStore::CreateObject() {
   } while (access(GetPath(location).c_str(), F_OK) == 0);
   std::string path = fmt::format("{}/.staging/{}", base_directory_, location.object);
   const std::string directory(GetParentPath(path));
-  RIDGEWAY_RETURN_IF_ERROR(CreateDirectory(directory));
+  if (access(directory.c_str(), F_OK) != 0) {
+    RIDGEWAY_RETURN_IF_ERROR(CheckMounted(directory));
+    RIDGEWAY_RETURN_IF_ERROR(CreateDirectory(directory));
+  }
   must_exist_ = true;
   // The kernel frees a file without a name when the process dies. NFS, for one, has no such files.
   Descriptor file(
@@ -287,7 +290,6 @@ Status DirectoryStore::CreateDirectory(const std::string& directory) {
                               "its file system, or create the directory",
                               QuoteText(directory)));
   }
-  if (HasPathPrefix(base_directory_, directory)) RIDGEWAY_RETURN_IF_ERROR(CheckMounted(directory));
   RIDGEWAY_RETURN_IF_ERROR(CreateDirectory(std::string(GetParentPath(directory))));
   {
     const std::lock_guard lock(mutex_);

@@ -83,6 +83,17 @@ def test_store_on_an_unmounted_file_system_of_fstab_is_not_created(cluster, dire
     assert root.is_dir()
 
 
+@pytest.mark.parametrize("mount_point", ["objects", "objects/0"])
+def test_unmounted_mount_point_of_fstab_takes_no_object(file_system, directory, tmp_path,
+                                                        mount_point):
+    (tmp_path / mount_point).mkdir(parents=True)
+    (tmp_path / "fstab").write_text(f"server:/export {tmp_path / mount_point} nfs defaults 0 0\n")
+    with (mock.patch("ridgeway.object_store._FSTAB_PATH", str(tmp_path / "fstab")),
+          pytest.raises(OSError, match="is not mounted")):
+        file_system.pipe(f"{directory}/new", b"new")
+    assert not list((tmp_path / mount_point).iterdir())
+
+
 def test_touch_sets_the_time_of_a_directory(file_system, directory):
     former_time = file_system.modified(directory)
     file_system.touch(directory, truncate=False)

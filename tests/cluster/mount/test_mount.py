@@ -541,7 +541,7 @@ umount point
 
 
 @pytest.mark.skipif(not os.path.exists("/etc/fstab"), reason="needs /etc/fstab")
-@pytest.mark.parametrize("store", ["nfs", "nfs/objects"])
+@pytest.mark.parametrize("store", ["nfs", "nfs/objects", "nfs/{object}"])
 def test_store_below_an_unmounted_file_system_takes_no_write(cluster, directory, tmp_path, store):
     assert run_in_namespaces(cluster, tmp_path, f"""
 mkdir nfs point
