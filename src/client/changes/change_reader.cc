@@ -48,13 +48,15 @@ void ChangeReader::StartSurvey() {
   }
 }
 
-// A request that is in flight began too early to confirm an end, or would wait.
+// A request that is in flight began too early to confirm an end. As in StartSurvey, only a long
+// poll is replaced: short calls would otherwise drop each reply and timeout of a slower shard.
 void ChangeReader::StartFinishing() {
   call_->is_finishing = true;
   timer_.Start(core_.dispatcher().timeout(), [this] { CheckProgress(); });
   for (auto& [shard, source] : sources_) {
     source.confirmed_end.reset();
-    source.request_number = 0;
+    source.can_confirm_end = false;
+    if (source.is_long_poll) source.request_number = 0;
     source.timer.Cancel();
     if (source.failure.ok()) source.next_request_time = {};
     ScheduleRequest(shard);
@@ -132,10 +134,11 @@ void ChangeReader::CompleteCall(const Status& status) {
   call.done(ChangeBatch{std::move(call.changes), cursor_});
 }
 
+// The start of a call schedules all requests, and would replace an earlier long poll.
 void ChangeReader::ScheduleRequest(ShardId shard) {
+  if (!call_ || !call_->has_started) return;
   Source& source = sources_.at(shard);
-  if (!call_ || !source.needs_records || source.request_number != 0 || source.timer.IsRunning())
-    return;
+  if (!source.needs_records || source.request_number != 0 || source.timer.IsRunning()) return;
   const TimePoint now = core_.loop().Now();
   if (now >= source.next_request_time) return SendRequest(shard);
   source.timer.Start(source.next_request_time - now, [this, shard] { ScheduleRequest(shard); });
@@ -152,7 +155,8 @@ void ChangeReader::SendRequest(ShardId shard) {
   if (const auto hash = merger_.GetHistoryHash(shard)) request.set_history_hash(*hash);
   source.is_long_poll = !call_->is_finishing && source.surveyed_end && !source.replicas.empty();
   request.set_wait_ms(source.is_long_poll ? kRequestWaitTime / 1ms : 0);
-  request.set_needs_confirmation(call_->is_finishing && !source.confirmed_end);
+  source.can_confirm_end = call_->is_finishing && !source.confirmed_end;
+  request.set_needs_confirmation(source.can_confirm_end);
   request.set_only_locates(source.replicas.empty());
   source.request_number = ++last_request_number_;
   source.request_time = core_.loop().Now();
@@ -203,7 +207,7 @@ void ChangeReader::HandleReply(Source& source, const pb::ReadChangesRequest& req
   source.has_answered = true;
   source.is_unreachable = false;
   if (!source.surveyed_end) source.surveyed_end = reply.end_sequence();
-  if (request.needs_confirmation()) source.confirmed_end = reply.end_sequence();
+  if (source.can_confirm_end) source.confirmed_end = reply.end_sequence();
   if (reply.has_history_hash()) merger_.SetHistoryHash(request.shard(), reply.history_hash());
   if (reply.records().empty()) return;
   if (call_) call_->has_progressed = true;

@@ -54,9 +54,10 @@ class ChangeReader : public std::enable_shared_from_this<ChangeReader> {
     uint64_t request_number = 0;  // Of the request in flight, or 0.
     TimePoint next_request_time;
     TimePoint request_time;
-    bool is_long_poll = false;    // The last request may wait for a record.
-    bool has_answered = false;    // With records or an empty reply, at any time.
-    bool is_unreachable = false;  // Each replica has failed since the last such answer.
+    bool is_long_poll = false;     // The last request may wait for a record.
+    bool can_confirm_end = false;  // The last request was sent after the last StartFinishing.
+    bool has_answered = false;     // With records or an empty reply, at any time.
+    bool is_unreachable = false;   // Each replica has failed since the last such answer.
     std::optional<uint64_t> surveyed_end;
     std::optional<uint64_t> confirmed_end;
     Timer timer;

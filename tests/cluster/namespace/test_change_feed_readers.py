@@ -119,6 +119,25 @@ def test_unreachable_shard_does_not_stall_the_changes_of_another(create_cluster,
             assert time.monotonic() - started_at < 20
 
 
+def test_reader_without_a_timeout_leaves_a_silent_replica(create_cluster):
+    cluster = create_feed_cluster(create_cluster)
+    writer, reader = (ridgeway.Client(cluster.config_path, timeout=60) for _ in range(2))
+    cursor = reader.read_changes(writer.get_change_cursor(), timeout=0).cursor
+    status = cluster.get_status()
+    leader = status["shards"][1]["leader"]  # The reader's replica of /quiet.
+    os.kill(next(node["pid"] for node in status["nodes"] if node["id"] == leader), signal.SIGSTOP)
+    writer.create("/quiet/file")
+    indexes = itertools.count()
+
+    def has_received_quiet_change():
+        nonlocal cursor
+        writer.create(f"/busy/{next(indexes)}")  # It ends the call before any request's timeout.
+        changes, cursor = reader.read_changes(cursor, timeout=0, limit=1)
+        return changes[0].path == "/quiet/file"
+
+    wait_until(has_received_quiet_change, "the reader has /quiet/file", timeout_s=30)
+
+
 def test_concurrent_cursor_requests_share_their_cuts(create_cluster):
     cluster = create_cluster(node_count=3)
     cluster.run("changes", "enable")
