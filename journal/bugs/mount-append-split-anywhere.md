@@ -9,3 +9,5 @@
 **Fix.** Each append counts as in progress until there is evidence of its end. See [the decision](../design/mount-append-end.md).
 
 **Tests.** `test_mount_appends.py`.
+
+**Still open.** A `write` that stalls for 2 s counts as ended. The expected failure `test_stalled_append_stays_whole` shows it with a buffer that is mapped from a stopped mount.

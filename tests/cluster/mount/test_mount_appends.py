@@ -3,20 +3,25 @@
 import mmap
 import os
 import re
+import signal
 import subprocess
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 import pytest
 
-from mounts import create_mount, other_mount
+from expected_failure import convert_setup_assertions
+from local_cluster import wait_until
+from mounts import append_bytes, create_mount, other_mount
 
 __all__ = ["create_mount", "other_mount"]  # Fixtures.
 
 RECORD_BYTES = 300_001
 RECORD_COUNT = 150
+STALL_TIME_S = 2.5
 PID_NAMESPACE_PREFIX = ("unshare", "--pid", "--fork", "--kill-child")
 APPENDER = """import sys
 while True:
@@ -88,3 +93,26 @@ is_written.set()
             assert os.stat(other_mount / "log").st_size == 1 + size
         finally:
             process.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a timeout ends the append")
+def test_stalled_append_stays_whole(create_mount, other_mount):
+    """The end of the buffer is a mapping of a file whose mount is stopped."""
+    path, source_mount, head = create_mount() / "log", create_mount(), bytes(4 << 20)
+    (other_mount / "source").write_bytes(b"tail")
+    with (open(path, "ab", 0) as file, open(source_mount / "source", "rb") as source,
+          mmap.mmap(source.fileno(), 0, prot=mmap.PROT_READ) as tail,
+          ThreadPoolExecutor(2) as pool):
+        os.kill(source_mount.get_pid(), signal.SIGSTOP)
+        try:
+            write_task = pool.submit(os.writev, file.fileno(), [head, tail])
+            with convert_setup_assertions():
+                wait_until(lambda: os.fstat(file.fileno()).st_size, "the first request")
+            time.sleep(STALL_TIME_S)
+            if wait([pool.submit(os.close, os.dup(file.fileno()))], timeout=30).not_done:
+                pytest.skip("this kernel's close waits for the write")
+            append_bytes(other_mount / "log", b"-")
+        finally:
+            os.kill(source_mount.get_pid(), signal.SIGCONT)
+        write_task.result()
+    assert (other_mount / "log").read_bytes().index(b"-") in (0, len(head) + 4)
