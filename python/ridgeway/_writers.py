@@ -114,7 +114,7 @@ def adapt_tar_file() -> None:
 
     @functools.wraps(exit_block)
     def exit_tar_block(archive: tarfile.TarFile, exception_type: Any, *details: Any) -> None:
-        file: object = archive.fileobj
+        file = getattr(archive.fileobj, "fileobj", archive.fileobj)  # Below a stream, as in "w|".
         if (exception_type is not None and isinstance(file, FileWriter)
                 and not getattr(archive, "closed")):
             file.has_failed_tar_block = True
@@ -141,7 +141,6 @@ class FileWriter(io.BufferedIOBase):
         self.committed_version: int | None = None
         self.has_last_write_failed = False  # Or it was the end of a wrapper's failed block.
         self.has_failed_tar_block = False  # Since the last write.
-        self.has_received_write = False  # Of any length.
         self._is_opened_by_duckdb = is_called_by_duckdb()
         self._object = NewObject(store, file_system.client)
         self._output: Any = self._object  # Or a compressor that writes to it.
@@ -261,7 +260,6 @@ class FileWriter(io.BufferedIOBase):
             with self._discard_on_error():
                 self._output.write(data)
             self.written_bytes += len(data)
-            self.has_received_write = True
             self.has_last_write_failed = (sys.exc_info()[1] is not None
                                           and is_called_by_failed_wrapper_block())
             self._ends_with_trailer = (not self.autocommit and is_called_by_encoder_close(self)
@@ -377,10 +375,6 @@ class FileWriter(io.BufferedIOBase):
             self.discard()
             return warnings.warn(f"{self.path!r} was not closed before this process removed or "
                                  "replaced it, so it was not written", RuntimeWarning)
-        if self.is_unclosed and not self.has_failed_tar_block and self._is_unused_replacement():
-            self.discard()
-            return warnings.warn(f"{self.path!r} was neither written nor closed, so it keeps its "
-                                 "contents", RuntimeWarning)
         with self._discard_on_error():
             self._is_finished = True
             # From here on a file may have the object, so only a refusal lets discard delete it.
@@ -403,15 +397,6 @@ class FileWriter(io.BufferedIOBase):
         self._object.delete_object()
         with contextlib.suppress(Exception):
             self._output.close()
-
-    def _is_unused_replacement(self) -> bool:
-        """True if it has got no data for a file with contents, as after a failure of its opener.
-
-        A program may fill a cache's staging file without `write`, and a compressor adds a header.
-        """
-        entry = self.order.file.entry
-        return (entry is not None and entry.size > 0 and not self.has_received_write
-                and not (self._output is self._object and self._object.tell()))
 
     def _has_failed_block(self) -> bool:
         """A block that had already failed when the file was opened does not count."""
@@ -631,8 +616,6 @@ class TextWriter(io.TextIOWrapper):
         self._has_last_write_failed = True
         character_count = super().write(text)
         self._has_last_write_failed = False
-        if character_count == 0:  # Other text counts only when it reaches the FileWriter.
-            self._writer.has_received_write = True
         return character_count
 
     def close(self) -> None:

@@ -123,15 +123,22 @@ def test_failed_tarfile_block_replaces_no_file(file_system, path):
 
 
 @for_each_wrapper
-def test_writer_without_a_write_creates_a_file_but_replaces_none(file_system, directory, path, mode,
-                                                                 data, compression):
-    with pytest.warns(RuntimeWarning, match="neither written nor closed"):
-        file_system.open(path, mode, compression=compression)
-        gc.collect()
-    file_system.open(f"{directory}/new", mode, compression=compression)
+def test_writer_without_a_write_empties_the_file(file_system, path, mode, data, compression):
+    file_system.open(path, mode, compression=compression).writelines([])
+    gc.collect()
+    with file_system.open(path, "rb", compression=compression) as file:
+        assert file.read() == b""
+    assert restore_replaced_files(file_system, path) == [b"old"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an empty result")
+def test_interrupt_before_the_block_keeps_the_file(file_system, path):
+    with (mock.patch.object(FileWriter, "__enter__", side_effect=KeyboardInterrupt),
+          contextlib.suppress(KeyboardInterrupt)):
+        with file_system.open(path, "wb"):
+            pass
     gc.collect()
     assert file_system.cat(path) == b"old"
-    assert file_system.isfile(f"{directory}/new")
 
 
 @pytest.mark.parametrize("mode, data", [("wb", b""), ("w", "")])
