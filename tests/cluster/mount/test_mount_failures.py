@@ -496,3 +496,13 @@ def test_new_file_creates_no_second_store(create_mount, mount, tmp_path):
     with suppress(OSError):
         (create_mount(store=tmp_path / "nfs/objects") / "new").write_bytes(b"lost")
     assert not (tmp_path / "nfs").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a new store beside imported locations")
+def test_empty_mount_point_without_a_line_in_fstab_takes_no_overwrite(create_mount, mount,
+                                                                      tmp_path):
+    (mount / "file").write_bytes(b"former")
+    (tmp_path / "nfs").mkdir()
+    with suppress(OSError):
+        (create_mount(store=tmp_path / "nfs") / "file").write_bytes(b"lost")
+    assert os.listdir(tmp_path / "nfs") == []
