@@ -173,7 +173,11 @@ void QuotaService::ServeRequest(const pb::ShardRequest& request, TimePoint deadl
     return respond(CommandResult::FromError(directory.error, "not an existing directory").reply);
   }
   if (request.reports_garbage_share()) {
-    if (FindQuotaPartition(quota.path()) != nullptr) reporter_.RecordGarbageReport(quota.path());
+    if (FindQuotaPartition(quota.path()) == nullptr) {
+      return respond(
+          CommandResult::FromError(ErrorCode::kNotFound, "the directory has no quota").reply);
+    }
+    reporter_.RecordGarbageReport(quota.path());
     return respond({});
   }
   if (quota.reads_restriction()) {
