@@ -110,6 +110,16 @@ void CommitImport(ShardState& state, ShardId source, const pb::ImportIntent& sta
   }
 }
 
+// The trash below `prefix` then counts for the quota above it. Otherwise each former path of a
+// renamed quota would have a share of its own.
+void RemoveQuotaDirectories(QuotaDirectories& directories, std::string_view prefix) {
+  std::vector<std::string> paths = directories.ListPaths();
+  if (std::erase_if(paths, [&](const auto& path) { return HasPathPrefix(path, prefix); }) == 0)
+    return;
+  directories = {};
+  for (const std::string& path : paths) directories.RecordQuota(path, path);
+}
+
 void CommitIntent(ShardState& state, const pb::Intent& intent) {
   Namespace& name_space = state.name_space;
   const bool queues_garbage = intent.has_queues_garbage()
@@ -130,6 +140,8 @@ void CommitIntent(ShardState& state, const pb::Intent& intent) {
     return ChangePartitions(name_space, intent.subtree().prefix(), intent.subtree().change());
   }
   if (intent.subtree().action() == pb::SubtreeIntent::RENAME) {
+    if (!IsTrashPath(intent.subtree().new_prefix()))
+      RemoveQuotaDirectories(name_space.quota_directories(), prefix);
     RenamePartitions(name_space, intent.subtree().prefix(), intent.subtree().new_prefix());
     // The trash keeps the restriction of the root's quota, but nothing updates it there.
     if (IsTrashPath(intent.subtree().prefix()) &&

@@ -97,7 +97,7 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context,
   EntrySlot source;
   name_space.FindEntry(request.path, source);
   source_id_ = source.entry.attributes.id;
-  if (request.operation == Operation::kRemoveTree &&
+  if ((request.operation == Operation::kRemoveTree || request.operation == Operation::kRename) &&
       context.state.feature_version >= kQuotaDirectoryFeatureVersion) {
     source_subtree_.set_quota_path_bytes(
         FindNearestQuotaPath(name_space.partitions(), *source.parent.partition).size());

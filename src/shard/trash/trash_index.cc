@@ -1,5 +1,7 @@
 #include "shard/trash/trash_index.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <memory>
 
@@ -32,6 +34,18 @@ TrashUsage MeasureEntries(const EntryTree& tree, const EntryRange& entries) {
                           entry.attributes.attribute_block.size();
   });
   return usage;
+}
+
+// Adds to `ids` the trees that count for a quota which `quotas` no longer has.
+void AddTreesOfFormerQuotas(const TrashContents& contents, const QuotaDirectories& quotas,
+                            std::set<TrashId>& ids) {
+  if (contents.owners().empty() || contents.owners().rbegin()->first.quota == 0) return;
+  absl::flat_hash_set<QuotaKey> keys = {0};
+  for (const std::string& path : quotas.ListPaths())
+    keys.insert(QuotaDirectories::ComputeKey(path));
+  for (const auto& [owner, trees] : contents.owners()) {
+    if (!keys.contains(owner.quota)) ids.insert(trees.ids.begin(), trees.ids.end());
+  }
 }
 
 }  // namespace
@@ -108,6 +122,7 @@ void TrashIndex::Refresh() {
   ObserveGarbageQueue();
   if (is_measuring_) return;
   std::set<TrashId> changed_ids = name_space_.TakeTrashChanges();
+  AddTreesOfFormerQuotas(contents_, name_space_.quota_directories(), changed_ids);
   const bool is_rebuild = std::exchange(needs_rebuild_, false);
   if (changed_ids.empty() && !is_rebuild) return;
   if (!name_space_.HasTrash()) {

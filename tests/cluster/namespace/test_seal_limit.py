@@ -3,7 +3,9 @@
 import errno
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 import ridgeway
+from expected_failure import convert_setup_assertions
 
 MAX_PARTITION_COUNT = 3072
 
@@ -32,3 +34,18 @@ def test_seals_of_one_team_leave_partitions_for_others(create_cluster):
         # A second full team leaves partitions too.
         assert not all(try_seal_new_directory(client, f"/second/{index}") for index in range(200))
         assert try_seal_new_directory(client, "/without-quota")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="all directories outside the quotas have one share of the partitions")
+def test_seals_outside_all_quotas_leave_partitions_for_other_directories(create_cluster):
+    cluster = create_cluster(node_count=1)
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        with convert_setup_assertions():
+            client.mkdir("/first")
+            client.mkdir("/second")
+            with ThreadPoolExecutor(16) as executor:
+                list(executor.map(lambda index: try_seal_new_directory(client, f"/first/{index}"),
+                                  range(MAX_PARTITION_COUNT)))
+            assert not try_seal_new_directory(client, "/first/version")
+        assert try_seal_new_directory(client, "/second/version")

@@ -77,6 +77,25 @@ class TrashMemoryTest : protected ResidentSizes, public TrashTest {
     return follower_index;
   }
 
+  // Returns the number of replicas of the first shard that still have the cut `cut_id`.
+  int KeepCutsAlive(uint64_t cut_id) {
+    pb::CutRequest keep_alive;
+    keep_alive.set_cut_id(cut_id);
+    int cut_count = 0;
+    for (size_t index = 0; index < cluster->GetNodeCount(); ++index) {
+      Replica* replica = cluster->FindMember(index)->replicas().FindReplica(kFirstShard);
+      if (replica == nullptr) continue;
+      replica->HandleCutRequest(keep_alive, [&](const auto& reply) {
+        if (reply.ok()) {
+          ++cut_count;
+        } else {
+          EXPECT_THAT(reply.status().message(), testing::HasSubstr("its node has no memory"));
+        }
+      });
+    }
+    return cut_count;
+  }
+
   void ExpectRebuildAfterLossOf(size_t index) {
     const NodeId lost_node =
         cluster->FindMember(index)->replicas().members().rbegin()->second->context->id;
@@ -338,6 +357,14 @@ class QuotaGarbageTest : public DelayedGarbageTest {
               kOk);
   }
 
+  void SetEntryQuota(const std::string& path, uint64_t entry_count) {
+    ASSERT_EQ(test_.Wait(test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
+      client.SetQuota(path, {.entry_count = entry_count},
+                      [done](const auto& quota) { done(quota.code()); });
+    })),
+              kOk);
+  }
+
   // Returns the first error.
   ErrorCode ReplaceLocations(int update_count) {
     ErrorCode code = kOk;
@@ -519,6 +546,74 @@ TEST_F(QuotaGarbageTest, QuotaProtectsTheTrashOfOthers) {
   EXPECT_THAT(ListTrashedPaths(), testing::Contains("/other"));
 }
 
+TEST_F(QuotaGarbageTest, RemovedQuotaRefusesNoCreateInANewDirectoryAtItsPath) {
+  SetEntryQuota("/", 1'000'000);
+  EnableQueue(24h);
+  ASSERT_EQ(ReplaceLocations(500), kNoSpace);
+  const uint64_t report_count = GetCoverageCounts()["quota.reports_garbage_share"];
+  for (int count = 0; GetCoverageCounts()["quota.reports_garbage_share"] == report_count; ++count) {
+    ASSERT_EQ(CreateLargeFiles(fmt::format("/live-{}", count), 10), 0);
+    test_.simulator().RunFor(1s);
+  }
+  ASSERT_EQ(test_.Wait(test_.StartRemoveTree("/team")), kOk);
+  test_.Mkdir("/team");
+  test_.simulator().RunFor(3s);
+  EXPECT_EQ(CreateLargeFiles("/team", 1), 0);
+}
+
+// The parameter is the parent of the renamed directory. Only /team has a quota.
+class RenamedQuotaTest : public QuotaGarbageTest,
+                         public testing::WithParamInterface<std::string> {};
+
+TEST_P(RenamedQuotaTest, RemovalLoopSparesTheTrashOfOthers) {
+  const auto format_path = [](int index) { return fmt::format("{}/run-{}", GetParam(), index); };
+  for (const std::string& path : {std::string("/other"), format_path(0)}) {
+    test_.Mkdir(path);
+    SetEntryQuota(path, 1000);
+  }
+  TrashLargeTree("/other/tree", 100);
+  for (int index = 1; index <= 100; ++index) {
+    ASSERT_EQ(test_.Wait(test_.StartRename(format_path(index - 1), format_path(index))), kOk);
+    TrashLargeTree(format_path(index) + "/tree", 7);
+  }
+  ASSERT_EQ(ListEvents("tree_purged").at(0).reason(), "a node is short of memory");
+  EXPECT_THAT(ListTrashedPaths(), testing::Contains("/other/tree"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Parents, RenamedQuotaTest, testing::Values("/team", "/job"));
+
+// A known issue: a purge frees only names, and nothing limits the queued locations of the loop.
+TEST_F(QuotaGarbageTest, RemovalLoopOutsideAllQuotasSparesTheTrashOfOthers) {
+  EnableQueue(24h);
+  SetEntryQuota("/team", 1000);
+  test_.Mkdir("/team/dataset");
+  for (int index = 0; index < 300; ++index)
+    test_.Create(fmt::format("/team/dataset/{:x>200}", index));
+  TrashTree("/team/dataset");
+  constexpr int kTreeCount = 150;
+  for (int index = 0; index < kTreeCount; ++index) test_.Mkdir(fmt::format("/{}", index));
+  for (int index = 0; index < kTreeCount; ++index) {
+    if (CreateLargeFiles(fmt::format("/{}", index), 8) > 0) break;
+    TrashTree(fmt::format("/{}", index));
+    test_.simulator().RunFor(500ms);
+  }
+  test_.simulator().RunFor(10s);
+  ASSERT_FALSE(ListEvents("tree_purged").empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ListTrashedPaths(), testing::Contains("/team/dataset")),
+                          "ListTrashedPaths");
+}
+
+// A known issue: nothing distinguishes the two clients.
+TEST_F(QuotaGarbageTest, RemovalLoopSparesAnotherClientWithItsCredentialAndQuota) {
+  SetEntryQuota("/team", 1000);
+  TrashLargeTree("/team/dataset", 100);
+  test_.ReplaceClient(10s);
+  for (int count = 0; count < 100; ++count) TrashLargeTree("/team/tree", 8);
+  ASSERT_FALSE(ListEvents("tree_purged").empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ListTrashedPaths(), testing::Contains("/team/dataset")),
+                          "ListTrashedPaths");
+}
+
 TEST_F(QuotaGarbageTest, RemovalLoopDuringALongDelayAffectsNoOtherTeam) {
   EnableQueue(24h);
   TrashLargeTree("/other", 100);
@@ -645,27 +740,35 @@ TEST_F(TrashMemoryTest, BackupSurvivesPurgesOfAFullTrash) {
   request.mutable_relay()->mutable_request()->mutable_begin_cut()->set_shard_count(
       Scenario::kShardCount);
   ASSERT_EQ(cluster->Control(request)->relay().error(), 0);
-  pb::CutRequest keep_alive;
-  keep_alive.set_cut_id(test_.FindLeaderState(kFirstShard)->last_intent_id);
-  const auto count_cuts = [&] {
-    int cut_count = 0;
-    for (size_t index = 0; index < cluster->GetNodeCount(); ++index) {
-      Replica* replica = cluster->FindMember(index)->replicas().FindReplica(kFirstShard);
-      if (replica == nullptr) continue;
-      replica->HandleCutRequest(keep_alive, [&](const auto& reply) {
-        if (reply.ok()) {
-          ++cut_count;
-        } else {
-          EXPECT_THAT(reply.status().message(), testing::HasSubstr("its node has no memory"));
-        }
-      });
-    }
-    return cut_count;
-  };
-  ASSERT_GT(count_cuts(), 0);
-  for (int index = 0; index < 8 && count_cuts() > 0; ++index) TrashLargeTree("/tree", 100);
+  const uint64_t cut_id = test_.FindLeaderState(kFirstShard)->last_intent_id;
+  ASSERT_GT(KeepCutsAlive(cut_id), 0);
+  for (int index = 0; index < 8 && KeepCutsAlive(cut_id) > 0; ++index) TrashLargeTree("/tree", 100);
   ASSERT_FALSE(ListEvents("tree_purged").empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_cuts(), 0), "count_cuts");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(KeepCutsAlive(cut_id), 0), "KeepCutsAlive");
+}
+
+// A known issue: a cut pins the replaced pages, and live entries leave little memory for them.
+TEST_F(TrashMemoryTest, BackupSurvivesRewritesOnNodesThatEntriesFill) {
+  counts_pinned_pages = true;
+  extra_bytes = kLimitBytes * 5 / 10;
+  int directory_count = 0;
+  while (MeasureFullestNode() < kLimitBytes * 80 / 100) {
+    ASSERT_EQ(CreateLargeFiles(fmt::format("/{}", directory_count++), 50), 0);
+  }
+  pb::ControlRequest request;
+  request.mutable_relay()->set_shard(kFirstShard);
+  request.mutable_relay()->mutable_request()->mutable_begin_cut()->set_shard_count(
+      Scenario::kShardCount);
+  ASSERT_EQ(cluster->Control(request)->relay().error(), 0);
+  const uint64_t cut_id = test_.FindLeaderState(kFirstShard)->last_intent_id;
+  ASSERT_GT(KeepCutsAlive(cut_id), 0);
+  for (int index = 0; index < directory_count && KeepCutsAlive(cut_id) > 0; ++index) {
+    const std::string path = fmt::format("/{}", index);
+    ASSERT_EQ(test_.Wait(test_.StartRemoveTree(path)), kOk);
+    CreateLargeFiles(path, 50);
+    test_.simulator().RunFor(500ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(KeepCutsAlive(cut_id), 0), "KeepCutsAlive");
 }
 
 // Each removal adds one directory for each component of its path.
