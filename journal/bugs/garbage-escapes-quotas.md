@@ -33,3 +33,7 @@ A removed partition belonged to no partition with a quota, and its shard got no 
 Now a shard counts for each quota and reports an excess by itself, and the nested quota refuses the rename. See [the design](../design/memory-shares-of-teams.md).
 
 The tests are `QuotaLimitsTheLocationsOfRemovedPartitions`, `QuotaLimitsTheLocationsThatANestedQuotaQueues` and `GarbageShareRefusesOnlyRenamesThatBringLocationsFromOutside`.
+
+**Still open, by a reading of the code (a model as tester of the garbage queue).** `GarbageAttribution::RemoveCollected` derives the oldest queued sequence from the queue's length. A cancellation of newer entries, by a restore,
+`garbage disable` or a verification, therefore removes the oldest blocks, and the cancelled ones stay charged. Skipped sequences also remove the oldest blocks. No fix was built, and no test shows it.
+The likely fix passes each removed range, and drops the overlapping blocks that have no queued location left.
