@@ -24,3 +24,6 @@ node serves again after a restart with free space.
 
 **Packing within the reserve, rejected on paper.** Each restart must store a boot and a term, so only reuse of log space removes the limit. Packing would free the padding, but must first release the reserve for its output. The program that filled
 the disk can take that space, and a segment with many live entries does not fit. Either failure ends all elections at once, instead of after 135 restarts.
+
+**Packing within the reserve, built and undone.** Below a quarter of its size, the reserve released 256 KiB for packing and took back any further free space. Segments ended at 512 KiB, and were packed without a surplus.
+`RestartsExhaustTheReserve` then failed after 27 and 28 restarts (two seeds) instead of about 135, as the test's other program takes the released space at each restart. A fix needs space that is rewritten in place, such as a file for the terms and votes, which is a new format.

@@ -14,3 +14,7 @@ would use the space that is kept for deletes and elections. A fence by issue tim
 A record in the leader's memory is not enough either: a request can be replayed until its ticket expires, after a restart too.
 
 **Tests.** `FullDiskTest.FirstCreateOfANewClientIsRefused`, and the expected failure after it. **Cost.** One round trip before some creates, while a log is full.
+
+**Logging the refusal at level 2, built and undone.** A create that the check would refuse was proposed with a logged `no_space`, which is final. That ended the expected failure on only one of two seeds.
+With 100 idle clients and the simulator's small reserve, the first 26 and 22 got `no_space`. Their entries then used up the space for deletes, and a `delete` timed out.
+So it trades the only way to free a full disk for a better error code. A budget for each leader was not built: it would leave the issue for the later clients, and at level 3.
