@@ -31,9 +31,14 @@ class LeaderSearch {
 
   void End() { *this = {}; }
 
+  // The time of the last reply in which a replica has refused a write.
+  TimePoint refused_at() const { return refused_at_; }
+  void set_refused_at(TimePoint time) { refused_at_ = time; }
+
  private:
   std::optional<TimePoint> started_at_;
   Call* probe_ = nullptr;
+  TimePoint refused_at_;
 };
 
 }  // namespace ridgeway
