@@ -38,3 +38,8 @@ A model that wrote none of these changes read each removed line. It ran only wha
 | The model of memory in the combinations | Stricter | The resident size includes copies, but the shortage that excuses a purge does not |
 | Expected failures of forks, duplicate nodes, clocks, seals, quotas, the trash and memory that became ordinary | Stricter | The same set-up, and the former assertion must hold |
 | The copy of an outdated input; options without an effect | Stricter | The case of an export must pass, and that of a listing stays an expected failure. A note became an error |
+| 148f236f: `QueuedPagesOfAScanAreAnswered` | As strict | A second replica keeps the cut, so that the drain still removes the first. Each page must get the same error |
+| 531957f0: the import of a current export | As strict, for a narrower rule | It uses the cluster's own export. That of another cluster must now be refused |
+| 531957f0: `InterruptedDisableLeavesNoDeliverableEntryOfAFile` | Stricter | A queue that is off must be empty |
+
+The commits were read up to 531957f0.

@@ -10,3 +10,5 @@ The command stops at the first send after the condition holds, where it used to 
 Stopping the node instead would also bound the command's progress, but would make its calls time out and be repeated.
 
 **Still timed:** `test_restore_with_creates_in_doubt_leaks_nothing` lets the restore run for a second against a stopped node, and `start_stopped_import` repeats an attempt whose signal came late.
+
+28 of the affected tests passed 20 times, at a host load of up to 160. The other tests of their files, and three of an upgrade, passed once.

@@ -64,3 +64,19 @@ A minimal Debian 12 from `debootstrap`, in a chroot with two cores:
 - The C++ tests were not built there. Each system header that they include exists there.
 
 In a second one, `apt install` of the optimized package sufficed for a cluster, `peak`, and `mount -t ridgeway`.
+
+## A partial run on four cores
+
+The stages ran one by one, at a host load of 55 to 160. **The script has still not passed as a whole.**
+
+| Stage | Result |
+| --- | --- |
+| Injected bugs, with 300 seeds | 103 of 105 were caught. Both others are caught again, below |
+| Large clusters, a new stage for the three disabled tests | Passed, in 30, 36 and 262 s |
+| 600 new seeds and 200 new combinations, at dd45dddd | Passed |
+| Fuzzers, 20 s each | 8 targets, 2.7M inputs, no finding |
+| ThreadSanitizer, at a4b8536c | 718 unit tests passed. Of 206 cluster tests, 0 had passed and one was skipped when we stopped the run. No report |
+| Optimized programs; the loaded scenarios of the independent check | Not run |
+
+- `mirror_frees_renamed_file`: the verification dropped the wrongly queued locations before the test's collector saw them. The test now counts the queue within a delay, and finds 6 instead of 3.
+- `fork_replaces_stopped_voters`: `GracefulForkRestartTest` passes with the bug at all 16 sync latencies, of which two once failed. We did not trace whether it misses the race or a later fix covers it. Five tests of `RecordedHistoryTest` and two of `status` fail, and the table names one of the former.
