@@ -75,7 +75,7 @@ The stages ran one by one, at a host load of 55 to 160. **The script has still n
 | Large clusters, a new stage for the three disabled tests | Passed, in 30, 36 and 262 s |
 | 600 new seeds and 200 new combinations, at dd45dddd | Passed |
 | Fuzzers, 20 s each | 8 targets, 2.7M inputs, no finding |
-| ThreadSanitizer, at a4b8536c | 718 unit tests passed. Of 206 cluster tests, 0 had passed and one was skipped when we stopped the run. No report |
+| ThreadSanitizer, at a4b8536c | Passed: 718 unit and 205 cluster tests, one skipped, no report |
 | Optimized programs; the loaded scenarios of the independent check | Not run |
 
 - `mirror_frees_renamed_file`: the verification dropped the wrongly queued locations before the test's collector saw them. The test now counts the queue within a delay, and finds 6 instead of 3.
