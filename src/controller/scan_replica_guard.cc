@@ -57,6 +57,16 @@ bool IsAnyScanReading(const ReportTable& reports) {
   });
 }
 
+// `status` is not settled while a draining node has a replica. It cannot know of any other deferred
+// move, so an operator could stop a host that still has a shard's majority.
+bool RemovesDrainingNode(const ClusterMap& map, const pb::GroupRecord& group,
+                         const std::vector<NodeId>& new_voters) {
+  return absl::c_any_of(group.target_voters(), [&](NodeId node) {
+    return map.FindNode(node)->lifecycle() == pb::NodeRecord::DRAINING &&
+           !absl::c_linear_search(new_voters, node);
+  });
+}
+
 // Stalled nodes include those that are down. Their replacement may be planned only after the move.
 bool HasStalledVoter(const PlacementInput& input, GroupId id) {
   const auto group = std::ranges::find(input.groups, id, &PlacementGroup::id);
@@ -109,6 +119,7 @@ void ScanReplicaGuard::RemoveDeferredMoves(TimePoint now, const ClusterMap& map,
   const auto is_deferred = [&](const pb::GroupRecord& group, const std::vector<NodeId>& voters) {
     // The command of a scan spools nothing for a shard that has only one replica.
     if (group.target_voters_size() < 2 || HasStalledVoter(input, group.id()) ||
+        !RemovesDrainingNode(map, group, voters) ||
         (!MayFailUnreportedScan(now, map, group, voters) &&
          !RemovesLastScanReplica(map, reports, group, voters))) {
       return false;

@@ -9,9 +9,9 @@
 
 namespace ridgeway {
 
-// Defers a move that would remove the last replica with the cut of a running scan, until the
-// scan's command has spooled the remaining pages. A scan that reads nothing, or never ends, defers
-// a move only for a limited time.
+// Defers a drain's move that would remove the last replica with the cut of a running scan, until
+// the scan's command has spooled the remaining pages. A scan that reads nothing, or never ends,
+// defers a move only for a limited time.
 class ScanReplicaGuard {
  public:
   // Removes the deferred moves from `actions`, the plan for `input`. Call it in each round of
