@@ -78,7 +78,7 @@ In O3 and N2 to N4, the ledgers' directory was on a shard whose leader was lost.
 
 ## Steal time and congested links
 
-The nodes logged `link_congested` 77 times until N3, mostly the hosts with much steal time. Their tunnels do delay packets. An episode lasted 0.5 s on average and 7.5 s at most, and N3 failed no request with 13 of them. Nothing was changed.
+The nodes logged `link_congested` 77 times until N3, mostly the hosts with much steal time. Their tunnels do delay packets. An episode lasted 0.5 s on average and 7.5 s at most, and N3 failed no request with 13 of them. On 304 nodes such episodes [can hide a real fault](../bugs/delayed-leader-cannot-hand-over.md).
 
 ## Bandwidth
 

@@ -69,7 +69,12 @@ std::optional<Duration> Network::EnqueueOnLinks(const Message& message, bool is_
   constexpr size_t kHeaderBytes = 80;  // Ethernet, IP, UDP and the encryption.
   constexpr Duration kRetransmissionTimeout = 200ms;
   Duration total_delay{};
-  if (links_.empty() || message.source == message.destination) return total_delay;
+  if (message.source == message.destination) return total_delay;
+  if (const auto entry = inbound_delays_.find(message.destination);
+      entry != inbound_delays_.end()) {
+    total_delay = entry->second;
+  }
+  if (links_.empty()) return total_delay;
   const TimePoint now = scheduler_.Now();
   for (const bool is_outbound : {true, false}) {
     const auto entry = links_.find(is_outbound ? message.source : message.destination);

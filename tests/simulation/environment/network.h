@@ -85,6 +85,9 @@ class Network {
   // between nodes: that arrives after a retransmission timeout, and delays the later ones.
   void LimitLink(const Address& machine, LinkLimits limits) { links_[machine].limits = limits; }
 
+  // Delays each message to `machine`, as an unbounded queue in its host does.
+  void SetInboundDelay(const Address& machine, Duration delay) { inbound_delays_[machine] = delay; }
+
   bool IsBlocked(const Address& source, const Address& destination) const;
 
   uint64_t GetMessageCount() const { return message_count_; }
@@ -113,6 +116,7 @@ class Network {
   absl::flat_hash_set<std::pair<Address, Address>> blocked_links_;
   absl::flat_hash_set<Address> isolated_machines_;
   absl::flat_hash_map<Address, TimePoint> stall_ends_;
+  absl::flat_hash_map<Address, Duration> inbound_delays_;
   absl::flat_hash_map<Address, Link> links_;
   uint64_t message_count_ = 0;
 };

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/coverage.h"
 #include "simulation/scenarios/open_loop_load.h"
@@ -109,6 +110,29 @@ TEST_F(CongestedLinkTest, LastingOverloadKeepsItsGoodputAndItsLeaders) {
 
 TEST_F(CongestedLinkTest, BurstOnOneLinkDeposesNoLeader) {
   EXPECT_EQ(ExpectRecoveryFromBurst(1, {kLinkBytesPerSecond, 100ms}, kRate), 0U);
+}
+
+// As on a host that is too slow for its packets, in a cluster whose other hosts have short queues.
+TEST_F(CongestedLinkTest, KnownIssueNodeWithAFarLongerQueueThanItsPeersHandsOver) {
+  constexpr double kLowRate = 3000;
+  OpenLoopLoad load(test_, 200);
+  load.OfferRequests(start_request_, kLowRate, 1500ms);
+  const size_t slow_index = test_.GetLeaderIndex(2);
+  for (int step = 0; step < 40; ++step) {
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      const Duration short_delay = step % 2 == 0 ? 20ms : 0ms;
+      network_.SetInboundDelay(test_.cluster().GetMachine(index).GetAddress(),
+                               index == slow_index ? (step + 1) * 50ms : short_delay);
+    }
+    load.OfferRequests(start_request_, kLowRate, 500ms);
+  }
+  const size_t leader_index = test_.GetLeaderIndex(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(leader_index, slow_index), "slow_index");
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    network_.SetInboundDelay(test_.cluster().GetMachine(index).GetAddress(), 0ms);
+  }
+  load.Summarize(TimePoint());
+  EXPECT_TRUE(test_.cluster().WaitUntilSettled(10min));
 }
 
 TEST_F(CongestedLinkTest, SaturatedCpuIsNoCongestion) {
