@@ -98,6 +98,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Checking a node's memory in the combinations](design/memory-checker.md)
 - [Whom the trash and the queued locations count for](design/memory-shares-of-teams.md)
 - [Staging, garbage and forwarding in a migration](design/migration.md)
+- [Where an append ends](design/mount-append-end.md)
 - [The mount's five rules](design/mount-rules.md)
 - [The mount's speed](design/mount-speed.md)
 - [The mount](design/mount.md)
@@ -114,6 +115,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A peer's messages leave as one bundle of datagrams](design/peer-bundles.md)
 - [Placement](design/placement.md)
 - [One planner](design/planner.md)
+- [Power losses, imports and fsspec writers in the independent check](design/power-loss-on-real-nodes.md)
 - [Directories that are renamed to another shard](design/published-directories.md)
 - [Quotas](design/quotas.md)
 - [Raft failover](design/raft-failover.md)
@@ -211,6 +213,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The checkpoint example hung or leaked when one process was killed](bugs/checkpoint-example-crashes.md)
 - [`admin check` failed after the `peak` workload](bugs/checkpoint-markers-share-locations.md)
 - [The client library aborted its application](bugs/client-aborts-application.md)
+- [A client failed for ever after a second restore of a backup](bugs/client-after-repeated-restore.md)
 - [A `ClientContext` kept old credentials, and could not start again](bugs/client-context-state.md)
 - [A client with intact seeds reached a fork](bugs/client-reaches-a-fork.md)
 - [A read-only client stopped the cluster, or exhausted its memory](bugs/client-stops-nodes.md)
@@ -245,20 +248,26 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A damaged snapshot blocked every election](bugs/damaged-snapshot-election.md)
 - [The dashboard's history misled the operator](bugs/dashboard-events.md)
 - [One load of the dashboard took a full node above its memory limit](bugs/dashboard-exceeds-memory-limit.md)
+- [The dashboard made a node purge its trash](bugs/dashboard-purges-the-trash.md)
 - [The dashboard highlighted unrelated tiles, and kept an old tooltip](bugs/dashboard-selection.md)
 - [A revoked administrator kept the dashboard](bugs/dashboard-token-survives-revocation.md)
+- [A dead node of a lost history blocked every adoption](bugs/dead-node-of-a-lost-history-blocks-the-adoption.md)
 - [The migration of a deep partition below a quota stalled its replicas' nodes](bugs/deep-partition-stalls-its-replicas.md)
+- [A leader behind a long network queue keeps its shards](bugs/delayed-leader-cannot-hand-over.md)
 - [Calls that waited for a paused shard blocked a client's calls to a healthy one](bugs/dependent-calls-block-others.md)
 - [A loop of updates of a split directory blocked its quota and its migration](bugs/directory-updates-block-quota-and-migration.md)
+- [The search of `garbage disable` missed entries, and its failure stopped the delivery](bugs/disable-search-gaps.md)
 - [A drain deleted replicas that nothing had replaced](bugs/drain-drops-voters.md)
 - [A drain made a backup fail](bugs/drain-fails-backup.md)
 - [`admin drain` trusted the status of a cut-off node](bugs/drain-stale-status.md)
+- [Drains failed a running export](bugs/drains-fail-a-scan.md)
 - [A moved node and its original both voted](bugs/duplicate-node.md)
 - [Entries used up the space that is kept for elections](bugs/election-reserve.md)
 - [A leader without time bounds reported an empty garbage queue](bugs/empty-garbage-batch-without-clock.md)
 - [Two stalls of the event loop: route changes and the text log](bugs/event-loop-stalls.md)
 - [A node with an expired certificate kept its leaderships](bugs/expired-leader.md)
 - [Two expired seeds of three failed new clients](bugs/expired-seeds-fail-new-clients.md)
+- [An import trusted a date that was not that of its lines](bugs/export-date-covers-other-lines.md)
 - [A client's wrong clock made an outdated export look current](bugs/export-dated-by-the-client-clock.md)
 - [The output of a failed `export` looked complete](bugs/failed-export-looks-complete.md)
 - [Each failed join stayed in the cluster map](bugs/failed-joins-accumulate.md)
@@ -267,8 +276,10 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [An rmdir that had to fail locked its directory](bugs/failing-rmdir-locks.md)
 - [Two failed combination seeds were errors of their checkers](bugs/false-alarms-of-two-combination-checkers.md)
 - [Three hosts with 32 nodes always had the warning of a shared failure domain](bugs/false-domain-warning.md)
+- [A feed reader missed an expired shard, or expired without a visible backlog](bugs/feed-call-ends-at-first-change.md)
 - [A filtered feed omitted the `rmdir` of an ancestor](bugs/feed-omits-the-rmdir-of-an-ancestor.md)
 - [A blocking feed reader never got the changes of some shards](bugs/feed-reader-starves-shards.md)
+- [A feed reader with short calls stayed on a silent replica](bugs/feed-reader-stays-on-silent-replica.md)
 - [The fence of a paused restore](bugs/fence-of-a-paused-restore.md)
 - [A client's first create on a full disk waited for its timeout](bugs/first-create-on-full-disk.md)
 - [A leader of more than three voters stepped down after 0.5 s without a quorum](bugs/five-voters-step-down-early.md)
@@ -296,6 +307,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A `close` from an owner's `__del__` stored nothing, or hung](bugs/fsspec-close-from-owner-finalizer.md)
 - [A delegated `TextIOWrapper.__exit__` published a failed block](bugs/fsspec-delegated-exit.md)
 - [A deliberate `ParquetWriter.close` discarded its file](bugs/fsspec-deliberate-library-close.md)
+- [DuckDB's COPY succeeded without its files, and a failed one leaves a truncated file](bugs/fsspec-duckdb-copy.md)
 - [An exclusive upload overwrote another writer's file](bugs/fsspec-exclusive-upload.md)
 - [A process with an open writer of an S3 store never exited](bugs/fsspec-exit-hangs.md)
 - [A writer ignored what the callbacks of an `ExitStack` did](bugs/fsspec-exit-stack-exception.md)
@@ -305,10 +317,12 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [An interrupted close deleted the object of a live file](bugs/fsspec-interrupted-close.md)
 - [fsspec resolved links in each method, and some methods forgot](bugs/fsspec-links.md)
 - [A missing object counted as a missing path](bugs/fsspec-missing-object.md)
+- [fsspec wrote to the local disk below a store that was not mounted](bugs/fsspec-missing-store-root.md)
 - [`mv` in a transaction published an empty directory](bugs/fsspec-mv-in-transaction.md)
 - [`mv` of a pattern with `**` moved entries and then failed](bugs/fsspec-mv-recursive-pattern.md)
 - [mv with trailing slashes nested a directory](bugs/fsspec-mv-trailing-slash.md)
 - [A nested `end_transaction` committed the outer block](bugs/fsspec-nested-end-transaction.md)
+- [A cache of objects served partial downloads](bugs/fsspec-object-cache-partial-download.md)
 - [An overwrite dropped or reverted the mode, the owner and the user attributes](bugs/fsspec-overwrite-attributes.md)
 - [A cache served a partial download as the whole file](bugs/fsspec-partial-download.md)
 - [glob, find and walk returned part of a tree](bugs/fsspec-partial-scans.md)
@@ -327,11 +341,13 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A stale unclosed fsspec writer replaced newer data](bugs/fsspec-stale-writers.md)
 - [The object store misused some file systems](bugs/fsspec-store-file-systems.md)
 - [`to_json` raised `TypeError`](bugs/fsspec-to-json.md)
+- [fsspec's `touch` of a directory failed](bugs/fsspec-touch-of-directory.md)
 - [A transaction stored a file whose wrapper still buffered data](bugs/fsspec-transaction-truncates-wrapped-file.md)
 - [Writes vanished in a transaction that never ended](bugs/fsspec-transactions.md)
 - [fsspec lost the files that a program did not close](bugs/fsspec-unclosed-writers.md)
 - [Each unpickled fsspec reader opened a client](bugs/fsspec-unpickled-readers.md)
 - [A local object could be acknowledged below an unsynced directory](bugs/fsspec-unsynced-directory.md)
+- [A writer that the program never used replaced a file with an empty one](bugs/fsspec-unused-writer-empties-file.md)
 - [A failed transaction of a wrapping file system published its files](bugs/fsspec-wrapper-transactions.md)
 - [An fsspec writer published from its finalizer](bugs/fsspec-writer-finalizer.md)
 - [A full disk blocked the repair of a large snapshot](bugs/full-disk-blocks-the-repair-of-a-snapshot.md)
@@ -340,6 +356,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Three more ways to free live data, and messages after a failed send](bugs/garbage-review-fixes.md)
 - [`garbage enable` overtook an acknowledged purge](bugs/garbage-setting-overtook-purge.md)
 - [A loss of UDP left a storm of handshakes](bugs/handshake-storm.md)
+- [`/health` was 200 on a node with an expired certificate](bugs/health-with-an-expired-certificate.md)
 - [A migration held writes for an intent that could not end](bugs/holds-with-undecided-renames.md)
 - [A node led no shard after a bulk load](bugs/host-taken-for-fast.md)
 - [A hot dataset leaves a node far above the mean load](bugs/hot-dataset-stays-uneven.md)
@@ -355,6 +372,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [An import could create a file whose data the garbage queue then freed](bugs/import-of-queued-locations.md)
 - [`import --keep-going` omitted the rest of its input](bugs/import-omits-lines.md)
 - [An import refused a live location that an update had moved](bugs/import-refuses-a-moved-location.md)
+- [Two checks for forgotten deliveries failed harmless imports](bugs/import-refuses-current-input.md)
 - [An import into a slow shard timed out while it made progress](bugs/import-starves-its-own-lines.md)
 - [An import took an old leader's silence for no deliveries](bugs/import-trusts-an-old-leader.md)
 - [Three inputs made `import --update` damage files silently](bugs/import-update-input.md)
@@ -400,14 +418,22 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A replica whose state differed kept serving](bugs/mismatched-replica-keeps-serving.md)
 - [A client joined the fragments of two replies](bugs/mixed-replies.md)
 - [A mount failed for ever after a restore](bugs/mount-after-restore.md)
+- [An append failed after two repairs](bugs/mount-append-after-two-repairs.md)
+- [A `close` still published a part of an append](bugs/mount-append-split-anywhere.md)
 - [With `--file-ttl`, a write to one name overwrote another file](bugs/mount-cached-name-of-moved-file.md)
+- [With `--file-ttl`, `stat` missed the mount's own `chmod`](bugs/mount-cached-own-chmod.md)
 - [An incremental backup missed an old file that replaced another](bugs/mount-change-time-of-replacement.md)
 - [The mount's appends were torn, starved or misplaced](bugs/mount-damaged-appends.md)
+- [The `flock` of a directory can have two holders](bugs/mount-directory-lock.md)
 - [A refused publication discarded bytes that descriptors relied on](bugs/mount-discarded-shared-draft.md)
 - [A failed or killed write through the mount replaced good contents](bugs/mount-failed-overwrites.md)
+- [A failed `ftruncate` of a set-user-ID file was published](bugs/mount-failed-truncation-published.md)
 - [Calls of a mount outlasted its death and fatal signals](bugs/mount-hangs.md)
+- [A killed overwrite stays readable while a child lives](bugs/mount-killed-overwrite-readable.md)
+- [A mount wrote to the local disk below an unmounted store](bugs/mount-missing-store.md)
 - [Refused changes that only a reader kept lost a `utime`, and stopped other calls](bugs/mount-orphaned-draft.md)
 - [Incremental backups missed a file that was closed late](bugs/mount-publication-time.md)
+- [A rebased publication dropped its object's `flock`](bugs/mount-rebased-object-unlocked.md)
 - [One failed store reverted a live mapping](bugs/mount-reverted-mapping.md)
 - [Bugs that a review of the mount found](bugs/mount-review.md)
 - [One file of a mount had several sets of locks and pages](bugs/mount-several-inodes.md)
@@ -416,7 +442,9 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The mount's stale directories bypassed modes and their TTL](bugs/mount-stale-directories.md)
 - [`close` moved a time that `fstat` had taken from a lookup](bugs/mount-time-from-lookup.md)
 - [`stat` on a mount returned a former mode beside other calls of `stat`](bugs/mount-torn-attributes.md)
+- [A truncation to the size that the mount last knew did nothing](bugs/mount-truncation-to-stale-size.md)
 - [The mount did not store some completed writes](bugs/mount-unstored-writes.md)
+- [A reader got zeros after a refused append](bugs/mount-zeros-after-discarded-append.md)
 - [The loss of one host stopped a shard whose replica moved within it](bugs/move-within-domain.md)
 - [Nodes at new addresses never found each other](bugs/moved-nodes.md)
 - [The controller moved shards onto their diverged replicas](bugs/moves-onto-diverged-replicas.md)
@@ -429,6 +457,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A shard that was added during a recovery delivered garbage](bugs/new-shard-ignores-recovery-suspension.md)
 - [A recovery refused a shard that could never elect a leader](bugs/new-shard-without-a-first-leader.md)
 - [The change feed gives no cursor after the recovery of an unused shard](bugs/no-cursor-after-recovery-of-an-unused-shard.md)
+- [A node of a lost history was admitted under a skipped id](bugs/node-of-a-lost-history-is-admitted-under-a-skipped-id.md)
 - [Small nodes with five replicas become full early](bugs/nodes-become-full-early.md)
 - [A rename of release 0.2.0 returned the locations of a shared file](bugs/old-rename-returns-shared-locations.md)
 - [One clock, or an outage, expired the trash and the garbage delay early](bugs/one-clock-expired-data.md)
@@ -440,6 +469,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Catch-ups, replays and elections took a replica above its memory limit](bugs/outgrown-replica.md)
 - [Overdue lookups got few attempts](bugs/overdue-lookups-get-few-attempts.md)
 - [Overlapping imports stopped the delivery of garbage](bugs/overlapping-imports-stop-the-delivery.md)
+- [An idle quota was never exact on a slow network](bugs/overlapping-quota-rounds.md)
 - [An overloaded shard raised the lookup p99 of another (open)](bugs/overload-delays-another-shard.md)
 - [In an overload, a write to a moving subtree waits over 500 ms](bugs/overloaded-migration-delay.md)
 - [`credentials issue --overwrite` made a service's credentials unreadable](bugs/overwritten-credentials-lose-readers.md)
@@ -451,6 +481,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Damaged memory went unnoticed, and a stop discarded the last copy](bugs/periodic-state-comparison.md)
 - [A shard without a majority filled the shared disk](bugs/pinned-log.md)
 - [Pinned pages made a node count as full](bugs/pinned-pages-fill-the-node.md)
+- [A probe of a dead replica missed the new leader](bugs/probe-of-a-dead-replica-misses-the-leader.md)
+- [The purge order by team took new trees first](bugs/purge-order-takes-new-trees.md)
 - [An `AsyncClient` that two event loops shared could hang](bugs/python-async-client-two-loops.md)
 - [Python crashed at exit while daemon threads used the client](bugs/python-exit-crash.md)
 - [A Python scan ended normally after a failed page](bugs/python-scan-after-error.md)
@@ -475,10 +507,12 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A quota reported an exact usage that it never had](bugs/quota-sum-of-a-departed-shard.md)
 - [A quota reported an exact usage that never existed, and refused writes below its limit](bugs/quota-sum-of-two-instants.md)
 - [A quota forgot a silent shard's usage at a failover](bugs/quota-usage-after-failover.md)
+- [A read plan kept a stale estimate of the capacity](bugs/read-plan-keeps-a-stale-capacity.md)
 - [Readers kept a lost leader for good](bugs/readers-keep-a-lost-leader.md)
 - [Lookups waited for a new leader's first commit](bugs/reads-wait-for-first-commit.md)
 - [A rebuild chose a full disk, and never chose again](bugs/rebuild-destination.md)
 - [The start of a rebuild caused a retry storm](bugs/rebuild-starts-a-retry-storm.md)
+- [A killed node with an unchanged memory limit refused to start](bugs/reception-precedes-the-smaller-snapshot.md)
 - [A controller that was recovered from a replaced voter never reported](bugs/recovered-controller-never-reports.md)
 - [A fork whose controller was recovered revokes intact nodes](bugs/recovered-fork-revokes-intact-nodes.md)
 - [A recovery that 95d95ac began reissued versions](bugs/recovery-across-upgrade.md)
@@ -504,15 +538,19 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A recovery did not report lost writes to the trash](bugs/recovery-report-omits-trash.md)
 - [A recovery brought back a file whose data was freed](bugs/recovery-revives-freed-files.md)
 - [The report of a recovery understated the loss](bugs/recovery-understates-loss.md)
+- [A write that was always refused could end with `outcome_unknown`](bugs/refused-write-ends-unknown.md)
 - [The independent check found no relayed answer](bugs/relay-check-without-evidence.md)
 - [One client's loop of removals purged the trash of all others](bugs/removal-loop-evicts-trash.md)
 - [An earlier entry freed a file that was removed with the queue off](bugs/removal-with-the-queue-off.md)
 - [A removed container counted as a lost host](bugs/removed-container-is-a-lost-host.md)
 - [A removed node executed the commands of a revoked administrator](bugs/removed-node-accepts-revoked-administrator.md)
 - [A shard that a removed node led counted as lost](bugs/removed-node-leads-a-shard.md)
+- [A removed quota refused creates in a new directory at its path](bugs/removed-quota-refuses-creates.md)
 - [A grant for only a sealed tree sufficed to unseal it](bugs/rename-escapes-a-seal.md)
+- [Renaming a quota's directory evaded the order of purges](bugs/renamed-quota-evades-purge-order.md)
 - [Renames of split directories kept an emptied quota full](bugs/renames-keep-a-quota-full.md)
 - [Renames onto one name starved](bugs/renames-onto-one-name.md)
+- [Renames can outrun `admin migrate` of their ancestor (open)](bugs/renames-outrun-a-nested-migration.md)
 - [A repeated restore copied a renamed directory](bugs/repeated-restore-duplicates-renamed-files.md)
 - [A repeated restore copied live files into the trash](bugs/repeated-restore-duplicates-trash.md)
 - [A request to a removed replica was never answered](bugs/request-of-a-removed-replica.md)
@@ -523,6 +561,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [`restore` accepted backups whose data had been freed](bugs/restore-freed-data.md)
 - [`restore --to` stopped midway if the empty destination had a mode](bugs/restore-into-a-prepared-directory.md)
 - [A failed `restore` leaked objects](bugs/restore-leaks-objects.md)
+- [`restore` refused valid backups because the settings had a later version](bugs/restore-misreads-the-settings-version.md)
 - [A backup with a full trash could not be restored](bugs/restore-of-full-trash.md)
 - [A restore leaked the objects of a file whose path was taken](bugs/restore-onto-another-file-leaks.md)
 - [`restore` mishandled quotas, the trash and a trailing slash](bugs/restore-options.md)
@@ -538,6 +577,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Review of changed tests after the work on routes and scans](bugs/review-of-changed-tests-after-routes-and-scans.md)
 - [Review of the last changed tests before 0.3.0](bugs/review-of-changed-tests-before-0.3.0.md)
 - [Review of the changed tests for 0.3.1](bugs/review-of-changed-tests-for-0.3.1.md)
+- [Review of the changed tests for memory, forks and imports](bugs/review-of-changed-tests-for-memory-forks-and-imports.md)
 - [Review of clones, the sweep and the import guards](bugs/review-of-clones.md)
 - [Review of the repair of damaged files, and of credential renewal](bugs/review-of-disk-repair-fixes.md)
 - [Review of the final fixes before 0.3.0, and of the checks removed since 0.2.0](bugs/review-of-final-fixes-and-removed-checks.md)
@@ -557,6 +597,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [`revoke` reported success while nodes still accepted the credentials](bugs/revocation-returns-early.md)
 - [Revocations that no reachable node knows](bugs/revocations-that-nobody-reachable-knows.md)
 - [Nodes that fail authentication](bugs/revoked-nodes.md)
+- [A rollback erases one side of a migration](bugs/rollback-erases-one-side-of-a-migration.md)
 - [A witnessed rollback went undetected](bugs/rollback-evidence.md)
 - [A rolling restart or a renewal failed a running scan](bugs/rolling-restart-fails-scan.md)
 - [A quota of the root failed the restore of the trash](bugs/root-quota-fails-restore.md)
@@ -567,6 +608,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A page of totals ignored the size of its entries](bugs/scan-pages-ignore-locations.md)
 - [Scans omitted or repeated entries, and reported success](bugs/scans-hide-missed-entries.md)
 - [Open scans stalled the writes of all teams](bugs/scans-stall-writes.md)
+- [Scans starved migrations, splits and merges](bugs/scans-starve-migrations.md)
 - [One team's seals blocked those of all others on a shard](bugs/seals-of-one-team-block-others.md)
 - [With two witnesses, the procedure cost intact shards their majority](bugs/second-witness-blocks-repairs.md)
 - [Send intervals outlasted an overload](bugs/send-intervals-outlast-overload.md)
@@ -590,6 +632,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Any path with a clone's staging prefix could exceed the limit](bugs/staging-prefix-exceeds-path-limit.md)
 - [A cached lookup was older than `max_staleness` allows](bugs/stale-cached-lookups.md)
 - [A node with a stale map adopted the map of a fork](bugs/stale-node-adopts-the-map-of-a-fork.md)
+- [Stale samples of the peers started a read plan](bugs/stale-peer-samples-start-a-plan.md)
 - [A failed shard blocked a path that it had just given up](bugs/stale-route-of-a-failed-shard.md)
 - [One node's stale map hid a shard](bugs/stale-shard-count.md)
 - [Leaders resent 4 MiB at each heartbeat to a stalled follower](bugs/stalled-follower-resends.md)
@@ -600,11 +643,13 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A stopping node abandoned a slow repair, and exited with 0](bugs/stop-abandons-a-slow-repair.md)
 - [A stop during a repair, and replaced segments](bugs/stop-during-a-repair-and-replaced-segments.md)
 - [The procedure for a failed storage server did not survive deletes](bugs/storage-server-procedure-beside-deletes.md)
+- [A store that was itself an unmounted mount point took writes](bugs/store-at-unmounted-mount-point.md)
 - [Commands reported success for entries that differed from their input](bugs/success-despite-other-attributes.md)
 - [A writer that was suspended inside `close` published a freed object](bugs/suspended-writer-publishes-freed-object.md)
 - [A sweep and a verification dropped each other's entry](bugs/sweep-and-verification-drop-each-other.md)
 - [Assumptions that the manuals of Linux and OpenSSL contradict](bugs/system-call-assumptions.md)
 - [The cluster tests used up their port ranges](bugs/test-ports-in-time-wait.md)
+- [Tests raced with the restore or mirror that they stop](bugs/tests-race-with-a-running-command.md)
 - [A node aborted at a limit on threads](bugs/thread-limit.md)
 - [get_seal and a directory's update ignored a trailing slash](bugs/trailing-slash-in-two-calls.md)
 - [A trailing slash](bugs/trailing-slash.md)
