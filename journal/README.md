@@ -209,6 +209,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A checker blamed the product for a writer's duplicate of a freed object](bugs/checker-blames-a-duplicate-of-a-freed-object.md)
 - [A checker expected a recovery to name an owner that a restore added after its search](bugs/checker-expects-a-warning-for-a-later-owner.md)
 - [A checker reported a purge for a snapshot that did not fit](bugs/checker-ignores-a-snapshot-above-the-memory-limit.md)
+- [The removal checker did not know an import's release file](bugs/checker-misses-the-release-file-of-an-import.md)
 - [A checker reported an exact usage that existed within one step](bugs/checker-misses-the-usage-within-a-step.md)
 - [The checkpoint example hung or leaked when one process was killed](bugs/checkpoint-example-crashes.md)
 - [`admin check` failed after the `peak` workload](bugs/checkpoint-markers-share-locations.md)

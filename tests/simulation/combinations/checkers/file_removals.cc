@@ -64,6 +64,12 @@ class FileRemovalChecker final : public Feature {
                     HashName(/*seed=*/0, fmt::format("{}/", GetBaseName(destination)))));
   }
 
+  // An import creates and deletes such a file to queue locations. Other checkers judge those.
+  static bool IsReleaseFileOfImport(std::string_view path) {
+    return GetBaseName(path).starts_with("released-") &&
+           GetBaseName(GetParentPath(path)).starts_with(".ridgeway-moving-");
+  }
+
   // A rename counts, since one step can also have the removal at the new path.
   static bool CanRemove(const CallRecord& call, std::string_view path) {
     if (call.operation == "clone") return IsStagedFor(call.destination, path);
@@ -80,6 +86,7 @@ class FileRemovalChecker final : public Feature {
     for (const auto& [id, entry] : before.SelectEntries(after.changed_ids)) {
       if (entry.is_directory || after.entries.contains(id) || IsTrashPath(entry.path) ||
           world_.observer().HasCopyOf(id) || MayMirrorRemove(id, entry.path) ||
+          IsReleaseFileOfImport(entry.path) ||
           std::ranges::any_of(doubtful_destinations_,
                               [&path = entry.path](const std::string& destination) {
                                 return IsStagedFor(destination, path);
