@@ -15,3 +15,5 @@ The tester's script now peaks at 114 MiB with 28 readers, and all trees stay.
 **Not changed.** `status` has no list of partitions, its queries are paced, and its replies count as client buffers. The nodes' reports, which the dashboard and `top` collect, are neither bounded nor counted. That was only read, not measured.
 
 **Test.** `test_slow_readers_neither_exceed_the_limit_nor_purge_the_trash`.
+
+**What the fix broke.** The data is freed after 15 s without a reader, and readers do not wait for another's refresh. So a model as tester got 503 in 2 of 4 concurrent first requests. The next poll succeeds. This is open.

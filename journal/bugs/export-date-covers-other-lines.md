@@ -18,3 +18,5 @@
 - A fork has the seed of its origin.
 
 **Tests.** `test_appended_export_makes_no_earlier_line_current`, `test_import_refuses_a_new_export_of_another_cluster`, `test_import_refuses_a_location_that_was_freed_after_the_backup`.
+
+**What the fix costs.** A model as tester restored a standby from a backup, and mirrored new exports of the original into it. After a rename of an older file the standby refuses the mirror, although neither cluster had freed anything. The refusal stays, because accepting another cluster's date lost data.

@@ -20,3 +20,6 @@ Once the cuts of a path have aborted for 1 s without a commit, their coordinator
 **Cost.** Beside continuous handovers, a scan starts about 1 s later. The tester's script completes its four migrations in 8.5 s. It had 3 aborted attempts on a machine with a load of 55; its control had 0 to 5 there.
 
 **Tests.** `ScansCancelNoHandover`, `ScansCancelNoHotSplit` and `ContinuousMigrationsStarveNoScan`.
+
+**What the fix broke.** A model as tester ran 6 to 12 loops of `admin migrate` at a round trip of 10 ms, beside 24 to 64 readers. 25 of 749 calls of `get_change_cursor` timed out, against none before, when a third as many migrations completed.
+By reading, each commit resets the path's series of aborts, so the other waiting cuts yield for another second. Keeping the priority for a while after a forced commit was not tried. The fix stays, because the former bug let a read-only credential stop the balancing.

@@ -68,10 +68,9 @@ bool RemovesDrainingNode(const ClusterMap& map, const pb::GroupRecord& group,
 }
 
 // Stalled nodes include those that are down. Their replacement may be planned only after the move.
-bool HasStalledVoter(const PlacementInput& input, GroupId id) {
-  const auto group = std::ranges::find(input.groups, id, &PlacementGroup::id);
-  return absl::c_any_of(group->stalled_nodes, [&](NodeId node) {
-    return absl::c_linear_search(group->target_voters, node);
+bool HasStalledVoter(const PlacementGroup& group) {
+  return absl::c_any_of(group.stalled_nodes, [&](NodeId node) {
+    return absl::c_linear_search(group.target_voters, node);
   });
 }
 
@@ -116,9 +115,11 @@ void ScanReplicaGuard::RemoveDeferredMoves(TimePoint now, const ClusterMap& map,
   if (!first_round_time_) first_round_time_ = now;
   RecordPendingDestinations(now, input);
   ExpireRecords(now);
+  // A deferred move takes a slot of its destination in each plan, which a rebuild may need.
+  const bool needs_repair = absl::c_any_of(input.groups, HasStalledVoter);
   const auto is_deferred = [&](const pb::GroupRecord& group, const std::vector<NodeId>& voters) {
     // The command of a scan spools nothing for a shard that has only one replica.
-    if (group.target_voters_size() < 2 || HasStalledVoter(input, group.id()) ||
+    if (group.target_voters_size() < 2 || needs_repair ||
         !RemovesDrainingNode(map, group, voters) ||
         (!MayFailUnreportedScan(now, map, group, voters) &&
          !RemovesLastScanReplica(map, reports, group, voters))) {
