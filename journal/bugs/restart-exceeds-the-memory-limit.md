@@ -25,3 +25,6 @@ replicas only. Combination seed 86 showed replicas that differed. That function 
 
 **Limits.** The check at the start takes a file's size for its size in memory, and adds 32 MiB. A limit within a few percent of that sum can still be exceeded by the load.
 Below feature version 7, the queue keeps its former records.
+
+**What the fix broke.** In CI, `test_update_to_wider_locations_is_refused_at_the_memory_limit` restarted a node with a limit of 16 MiB. The process alone had 21, so it suspended the replay of a state of 170 KB for good, and kept no limit by that.
+A limit of at most twice the process's own size now stops neither a start nor a required replay.

@@ -43,3 +43,15 @@ A model that wrote none of these changes read each removed line. It ran only wha
 | 531957f0: `InterruptedDisableLeavesNoDeliverableEntryOfAFile` | Stricter | A queue that is off must be empty |
 
 The commits were read up to 531957f0.
+
+## Later changes
+
+Another model reviewed these by reading.
+
+| Change | Verdict |
+| --- | --- |
+| The tests that advance a restore or a mirror one send at a time, and the location exchange | As strict or stricter |
+| `fork_replaces_stopped_voters` | Weaker: only a unit test catches it, at one of its two injection sites |
+| `InterruptedDisableLeavesNoDeliverableEntryOfAFile` | Stricter, but its branch with `resume` starts from an empty backlog, so it would miss a removed second search |
+| The import of a current export; `QueuedPagesOfAScanAreAnswered`; `IsReleaseFileOfImport` | As strict, or limited to the import's own file |
+| Four tests of undone fixes in the mount and fsspec | Weaker, as declared: three expect a failure, and one asserts the released behaviour |

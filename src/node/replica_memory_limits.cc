@@ -46,6 +46,11 @@ bool HasTreeCopy(const LocalReplicas::Member& member) {
   return member.replica != nullptr && member.replica->state().name_space.tree().HasCopy();
 }
 
+// The process alone can exceed a smaller limit, so giving up a shard would not keep it.
+bool IsLimitEnforceable(const NodeOptions& options) {
+  return options.memory_limit_bytes > 2 * options.process_memory_bytes;
+}
+
 }  // namespace
 
 void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes, uint64_t resident_bytes,
@@ -103,8 +108,9 @@ void LimitVerificationMemory(const LocalReplicas& replicas, uint64_t limit_bytes
   }
 }
 
-void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64_t headroom_bytes,
-                      uint64_t committed_bytes) {
+void LimitStateGrowth(const LocalReplicas& replicas, const NodeOptions& options,
+                      int64_t headroom_bytes, uint64_t committed_bytes) {
+  const uint64_t limit_bytes = options.memory_limit_bytes;
   const int64_t share_count = CountMemoryShares(replicas);
   const auto overdraft_bytes =
       static_cast<int64_t>(std::max(kReplayCeilingFraction * limit_bytes - committed_bytes, 0.0) /
@@ -117,7 +123,8 @@ void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64
                           ? std::max(headroom_bytes / kHeadroomDivisor / share_count, min_bytes)
                           : std::min(allowance_bytes, min_bytes);
     member->context->min_state_allowance_bytes =
-        std::min<int64_t>(allowance_bytes, 0) - overdraft_bytes;
+        IsLimitEnforceable(options) ? std::min<int64_t>(allowance_bytes, 0) - overdraft_bytes
+                                    : INT64_MIN;
   }
 }
 
@@ -126,7 +133,7 @@ void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64
 Status CheckSnapshotsFitMemory(const NodeOptions& options, uint64_t snapshot_bytes) {
   const uint64_t limit_bytes = options.memory_limit_bytes;
   const uint64_t process_bytes = std::min(options.process_memory_bytes, limit_bytes / 4);
-  if (limit_bytes == 0 || snapshot_bytes + process_bytes <= limit_bytes) return {};
+  if (!IsLimitEnforceable(options) || snapshot_bytes + process_bytes <= limit_bytes) return {};
   const auto to_mib = [](double byte_count) { return std::ceil(byte_count / (1 << 20)); };
   return MakeArgumentError(
       "memory_limit_mib: the limit of {:.0f} MiB is too low to load this node's snapshots of "

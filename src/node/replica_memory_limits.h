@@ -22,8 +22,8 @@ void LimitVerificationMemory(const LocalReplicas& replicas, uint64_t limit_bytes
 // Sets ReplicaContext::state_allowance_bytes from MemoryAccount::state_headroom_bytes, and
 // min_state_allowance_bytes from `committed_bytes`: the resident size, plus the snapshots that are
 // being loaded or received.
-void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64_t headroom_bytes,
-                      uint64_t committed_bytes);
+void LimitStateGrowth(const LocalReplicas& replicas, const NodeOptions& options,
+                      int64_t headroom_bytes, uint64_t committed_bytes);
 
 // Fails with invalid_argument, and names a sufficient limit, if the node would exceed its memory
 // limit to load snapshot files of `snapshot_bytes` in all.

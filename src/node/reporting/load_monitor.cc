@@ -69,7 +69,7 @@ void LoadMonitor::TakeSample() {
             : INT64_MAX;
     LimitPinnedPages(replicas_, limit_bytes, used_bytes, unreserved_bytes);
     LimitVerificationMemory(replicas_, limit_bytes, used_bytes);
-    LimitStateGrowth(replicas_, limit_bytes,
+    LimitStateGrowth(replicas_, options_,
                      std::min(memory_account_.state_headroom_bytes(), unreserved_bytes),
                      used_bytes + reserved_bytes - std::min(reserved_bytes, state_bytes));
     LimitRouteGrowth(replicas_, memory_account_.GetBudget().write_bytes);

@@ -18,7 +18,7 @@ def create_large_file(client, path, index):
     client.create(path, locations=[(7, 2**60 + 1000 * index + offset) for offset in range(1000)])
 
 
-def test_disable_succeeds_or_changes_nothing_on_a_full_node(create_cluster):
+def test_disable_succeeds_or_exposes_no_backlog_on_a_full_node(create_cluster):
     cluster = create_cluster(node_count=1)
     cluster.run("garbage", "enable", "--delay", 86400)
     cluster.stop()
@@ -43,7 +43,10 @@ def test_disable_succeeds_or_changes_nothing_on_a_full_node(create_cluster):
             finally:
                 stop_event.set()
         status = cluster.run_json("garbage", "status")
-    assert (status["enabled"], status["suspensions"]) == (result.returncode != 0, [])
-    if result.returncode != 0:
+    state = (status["enabled"], status["suspensions"])
+    if result.returncode == 0:
+        assert state == (False, [])
+    else:
+        assert state in [(True, []), (False, ["disable"])]  # The first or second search failed.
         assert "dropped cut" in result.stderr
         pytest.xfail("the command should succeed, but the node drops the cut of its search")

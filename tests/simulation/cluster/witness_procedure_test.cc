@@ -1,6 +1,7 @@
 // The procedures of "A diverged replica", for a diverged replica of the controller. The other two
 // nodes have intact disks, and may have the map of the history that the operator gives up.
 
+#include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
 #include "node/rpc/controller_call.h"
