@@ -18,4 +18,4 @@ The first search also protects a file that is removed while the command runs, un
 The data is freed if the file gets a queued location after the search, or the command is that of 0.3.0. A restore into a new cluster does not notice that.
 
 **Tests.** `test_disable_finds_the_release_of_a_concurrent_rename_between_shards`, `test_disable_searches_the_backlog_of_old_nodes`, `test_disable_on_full_nodes.py`, and `InterruptedDisableLeavesNoDeliverableEntryOfAFile`.
-CI met that case in the test for full nodes, which had allowed only a failure of the first search. It now accepts both documented states, and still no disabled queue without the suspension after a failure.
+CI met that case in the test for full nodes, which had allowed only a failure of the first search. It now accepts both documented states, each only with its message, as a model's review demanded, and still no disabled queue without the suspension after a failure.

@@ -28,3 +28,4 @@ Below feature version 7, the queue keeps its former records.
 
 **What the fix broke.** In CI, `test_update_to_wider_locations_is_refused_at_the_memory_limit` restarted a node with a limit of 16 MiB. The process alone had 21, so it suspended the replay of a state of 170 KB for good, and kept no limit by that.
 A limit of at most twice the process's own size now stops neither a start nor a required replay.
+That is 64 MiB. A model's review found it broader than necessary; it stays, since limits are tested from 128 MiB.

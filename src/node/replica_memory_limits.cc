@@ -46,7 +46,7 @@ bool HasTreeCopy(const LocalReplicas::Member& member) {
   return member.replica != nullptr && member.replica->state().name_space.tree().HasCopy();
 }
 
-// The process alone can exceed a smaller limit, so giving up a shard would not keep it.
+// The process alone may take most or all of a smaller limit, which then justifies no lost shard.
 bool IsLimitEnforceable(const NodeOptions& options) {
   return options.memory_limit_bytes > 2 * options.process_memory_bytes;
 }

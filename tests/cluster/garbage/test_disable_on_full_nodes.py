@@ -47,6 +47,10 @@ def test_disable_succeeds_or_exposes_no_backlog_on_a_full_node(create_cluster):
     if result.returncode == 0:
         assert state == (False, [])
     else:
-        assert state in [(True, []), (False, ["disable"])]  # The first or second search failed.
+        if "settings are unchanged" in result.stderr:  # The first search failed.
+            assert state == (True, [])
+        else:
+            assert "delivery stays suspended" in result.stderr
+            assert state == (False, ["disable"])
         assert "dropped cut" in result.stderr
         pytest.xfail("the command should succeed, but the node drops the cut of its search")
