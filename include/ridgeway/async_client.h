@@ -81,7 +81,7 @@ class AsyncClient {
   void Rename(std::string_view source, std::string_view destination, const RenameOptions& options,
               ResultCallback<std::optional<Entry>> done);
 
-  // Deletes a file, and delivers its last entry so that its data can be freed.
+  // Deletes a file, and delivers its last entry. docs/freeing-data.md says who may free its data.
   void Delete(std::string_view path, ResultCallback<Entry> done);
   void Delete(std::string_view path, const DeleteOptions& options, ResultCallback<Entry> done);
 
@@ -120,9 +120,9 @@ class AsyncClient {
   // Counted on the shards, in parallel.
   void GetDiskUsage(std::string_view path, ResultCallback<DiskUsage> done);
 
-  // Makes a directory and all below it immutable, atomically: writes then fail with read_only. It
-  // and its ancestors can be renamed, but not removed. Seals do not nest. Delivers the id of the
-  // new or the existing seal. This and UnsealTree need a write grant for the directory's parent.
+  // Makes writes in a tree fail with read_only, except for `is_shared` and an admin's relocation.
+  // Atomic. The root and its ancestors can be renamed, but not removed. Seals do not nest. Delivers
+  // the new or existing seal's id. This and UnsealTree need a write grant for the root's parent.
   void SealTree(std::string_view path, ResultCallback<uint64_t> done);
   void UnsealTree(std::string_view path, StatusCallback done);
 
@@ -142,7 +142,7 @@ class AsyncClient {
   void GetQuota(std::string_view path, ResultCallback<std::optional<Quota>> done);
   void ClearQuota(std::string_view path, StatusCallback done);
 
-  // Delivers up to `limit` locations of the garbage queue, or none if no shard has one to deliver.
+  // Delivers up to `limit` locations of the garbage queue, or none if none is due and verified yet.
   // Any reader may get them again until the batch is acknowledged. Both need the admin role.
   void ReadGarbage(size_t limit, ResultCallback<GarbageBatch> done);
   void AcknowledgeGarbage(const GarbageBatch& batch, StatusCallback done);

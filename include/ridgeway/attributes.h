@@ -42,8 +42,8 @@ struct Attributes {
   std::optional<std::string> link_target;
   std::optional<Layout> layout;  // Files only.
   std::optional<UserAttributes> user_attributes;
-  // Files only. Other files may have the same locations. No write clears it, and a file that
-  // replaces a shared one inherits it.
+  // Files only. Other files may have the same locations. No write clears it. A file that replaces a
+  // shared one inherits it: through Create always, and through Rename if it keeps a location.
   bool is_shared = false;
 
   bool empty() const {

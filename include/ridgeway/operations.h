@@ -26,7 +26,7 @@ struct CreateOptions {
   bool replace = false;  // Replace an existing file instead of failing. The new file has a new id.
   // Requires `replace`. Fail with not_found or version_mismatch unless a file has this version.
   std::optional<uint64_t> if_version;
-  Attributes attributes;  // The new file inherits none from a file that it replaces.
+  Attributes attributes;  // The new file inherits only `is_shared` from a file that it replaces.
 };
 
 struct MkdirOptions {

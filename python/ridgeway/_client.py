@@ -110,7 +110,10 @@ class Client(BaseClient[_native.BlockingBackend]):
         return self._get_connection().rename(source, destination, replace, if_version)
 
     def delete(self, path: Path, if_version: int | None = None) -> Entry:
-        """Deletes a file, and returns its last entry so that its data can be freed."""
+        """Deletes a file, and returns its last entry.
+
+        The caller may free its data only if the garbage queue is off and the file is not shared.
+        """
         return self._get_connection().delete(path, if_version)
 
     def delete_many(self, paths: Iterable[Path]) -> List[Entry | OSError]:
@@ -171,7 +174,7 @@ class Client(BaseClient[_native.BlockingBackend]):
         return self._get_connection().get_disk_usage(path)
 
     def seal_tree(self, path: Path) -> int:
-        """Makes a directory and all below it immutable, and returns the id of its seal."""
+        """Makes a directory and all below it read-only, and returns the id of its seal."""
         return self._get_connection().seal_tree(path)
 
     def unseal_tree(self, path: Path) -> None:
@@ -202,7 +205,7 @@ class Client(BaseClient[_native.BlockingBackend]):
         self._get_connection().clear_quota(path)
 
     def read_garbage(self, limit: int = 1000) -> GarbageBatch:
-        """Returns up to `limit` locations to free; none if none is waiting. Needs the admin role.
+        """Returns up to `limit` locations to free; none if none is verified. Needs the admin role.
 
         Any reader may get them again until the batch is acknowledged.
         """

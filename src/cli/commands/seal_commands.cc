@@ -50,7 +50,7 @@ Status RunClone(Session& session, const SealArguments& arguments) {
 
 void AddSealCommands(Command& root) {
   const auto arguments = std::make_shared<SealArguments>();
-  Command seal = root.AddGroup("seal", "Make a directory tree immutable");
+  Command seal = root.AddGroup("seal", "Make a directory tree read-only");
   const auto add_command = [&](const std::string& name, const std::string& description, auto run) {
     seal.AddCommand(name, description, arguments, run)
         .AddText("path", arguments->path, "An absolute path", Presence::kRequired);
