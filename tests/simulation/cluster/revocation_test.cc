@@ -100,6 +100,36 @@ TEST_P(RevocationTest, ProtectsTheMajorityOfEachShard) {
   EXPECT_GT(refused_count, 0);
 }
 
+// `credentials revoke` names each node whose probe stays below the revocation's map version.
+TEST_P(RevocationTest, NodeWithAFullCopyOnWriteDiskConfirmsItOnlyOnceItHasSpace) {
+  StartNodes(3);
+  simulator_.RunFor(10s);
+  const size_t full_index = (GetLeaderIndex(kControllerGroup) + 1) % 3;
+  Disk& disk = cluster_->GetMachine(full_index).GetDisk();
+  disk.GetConditions().copies_on_write = true;
+  disk.GetConditions().can_disable_copy_on_write = false;
+  disk.GetConditions().capacity_bytes = 1;
+  pb::ControlRequest revocation;
+  revocation.mutable_revoke_credential()->set_serial(1);
+  const Result<pb::ControlReply> reply = cluster_->Control(revocation);
+  ASSERT_TRUE(reply.ok()) << reply.status().ToString();
+  const auto confirms_revocation = [&](size_t index) {
+    pb::ControlRequest request;
+    request.mutable_probe_replica()->set_group(kNodeService);
+    const Result<pb::ControlReply> probe = cluster_->ControlAt(index, request);
+    return probe.ok() && probe->replica_probe().map_version() >= reply->map_version();
+  };
+  simulator_.RunFor(10s);
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(confirms_revocation(index), index != full_index) << index;
+  }
+
+  disk.GetConditions() = {};
+  if (!cluster_->GetMachine(full_index).IsRunning()) cluster_->StartNode(full_index);
+  simulator_.RunFor(10s);
+  EXPECT_TRUE(confirms_revocation(full_index));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RevocationTest, GetTestSeeds());
 
 }  // namespace

@@ -620,6 +620,17 @@ TEST_P(ScrubTest, PeriodicPassFindsDamagedMemoryUnderWrites) {
   EXPECT_EQ(Create("/later"), ErrorCode::kOk);
 }
 
+// An expected failure, for the known issues in README.md.
+TEST_P(ScrubTest, KnownIssueReplicaWhoseStateDiffersIsReplaced) {
+  StartFilledCluster(kScrubInterval, /*node_count=*/4);
+  const size_t index = GetLeaderIndex(kFirstShard);
+  CorruptState(index);
+  ASSERT_TRUE(simulator_.RunUntil([&] { return IsMismatched(index); }, 5 * kScrubInterval));
+  const auto is_replaced = [&] { return !IsMismatched(index); };
+  const Duration timeout = 3 * NodeOptions().replacement_delay;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulator_.RunUntil(is_replaced, timeout)), "is_replaced");
+}
+
 TEST_P(ScrubTest, OnlyTwoRunningReplicasThatDifferBothWaitForTheThird) {
   StartFilledCluster();
   const size_t damaged = GetLeaderIndex(kFirstShard);

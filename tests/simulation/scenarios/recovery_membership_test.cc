@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "recovery/reformation.h"
 #include "shard/state/shard_state.h"
@@ -90,6 +91,9 @@ class RecoveryMembershipTest : public ClusterFixture {
 
   // Calls `recover` after the loss of nodes and of a shard that the only survivor does not know.
   void ExpectUnknownIdsToBeSkipped(absl::FunctionRef<void()> recover);
+
+  // Recovers a cluster from one disk, and `interval` later from another. Each creates one file.
+  void CreateFilesAfterSeparateRecoveries(Duration interval, std::vector<EntryId>& ids);
 
   size_t expected_exit_count_ = 0;
 };
@@ -230,17 +234,14 @@ TEST_P(RecoveryMembershipTest, IdsOfARecoveryThatNoSurvivorKnowsAreNotIssuedAgai
   EXPECT_EQ(garbage_sequences.size(), 2);
 }
 
-// The number of skipped ids is periodic in the time of the recovery. One second more separates
-// them.
-TEST_P(RecoveryMembershipTest, RecoveriesThatAreNotWholePeriodsApartIssueDistantIds) {
-  constexpr Duration kPeriod = 1s * (1 << 19);
+void RecoveryMembershipTest::CreateFilesAfterSeparateRecoveries(Duration interval,
+                                                                std::vector<EntryId>& ids) {
   constexpr Duration kSimulatedInterval = 60s;
   StartCluster({.node_count = 3});
   StopNodes({0, 1, 2});
-  cluster_->GetMachine(0).JumpWallClock(kPeriod + 1s - kSimulatedInterval);
+  cluster_->GetMachine(0).JumpWallClock(interval - kSimulatedInterval);
   const Duration wall_time = simulator_.AddMachine().Start().GetLoop().GetWallTimeNs() * 1ns;
   TimePoint recovery_time = simulator_.Now() - wall_time % 1s + 500ms;
-  std::set<EntryId> ids;
   for (const size_t index : {2, 0}) {
     StartNodes({index});
     recovery_time += kSimulatedInterval;
@@ -254,11 +255,26 @@ TEST_P(RecoveryMembershipTest, RecoveriesThatAreNotWholePeriodsApartIssueDistant
     ASSERT_EQ(recovery.RecoverAll().message(), "");
     ReplaceClient();
     ASSERT_EQ(Create("/file"), ErrorCode::kOk);
-    ids.insert(GetEntryId("/file"));
+    ids.push_back(GetEntryId("/file"));
     StopNodes({index});
   }
-  EXPECT_EQ(*ids.rbegin() - *ids.begin(),
+}
+
+// The number of skipped ids is periodic in the time of the recovery.
+constexpr Duration kSkipPeriod = 1s * (1 << 19);
+
+TEST_P(RecoveryMembershipTest, RecoveriesThatAreNotWholePeriodsApartIssueDistantIds) {
+  std::vector<EntryId> ids;
+  ASSERT_NO_FATAL_FAILURE(CreateFilesAfterSeparateRecoveries(kSkipPeriod + 1s, ids));
+  EXPECT_EQ(std::ranges::max(ids) - std::ranges::min(ids),
             MakeEntryId(kFirstShard, 65'536) - MakeEntryId(kFirstShard, 0));
+}
+
+// An expected failure, for the known issues in README.md.
+TEST_P(RecoveryMembershipTest, KnownIssueRecoveriesThatAreWholePeriodsApartIssueDifferentIds) {
+  std::vector<EntryId> ids;
+  ASSERT_NO_FATAL_FAILURE(CreateFilesAfterSeparateRecoveries(kSkipPeriod, ids));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(ids[0], ids[1]), "ids[0]");
 }
 
 // The node with index 2 is the only survivor of a cluster with a garbage queue.
@@ -345,6 +361,21 @@ TEST_P(RecoveryAfterReplacementTest, SurvivorThatWasCutOffIsRefused) {
   simulator_.GetNetwork().Heal();
   EXPECT_THAT(SimulatedRecovery(simulator_, *cluster_).RecoverAll().message(),
               HasSubstr("--accept-freed-data"));
+}
+
+// An expected failure, for the known issues in README.md.
+TEST_P(RecoveryAfterReplacementTest, KnownIssueSurvivorThatMissedALoweredDelayIsRefused) {
+  EnableGarbageQueue(/*version=*/2, /*delay_s=*/3600);
+  simulator_.RunFor(2s);
+  simulator_.GetNetwork().Isolate(cluster_->GetMachine(2).GetAddress());
+  simulator_.RunFor(2s);
+  EnableGarbageQueue(/*version=*/3, /*delay_s=*/0);
+  ASSERT_NO_FATAL_FAILURE(ReplaceSurvivorAndFreeFile());
+  simulator_.GetNetwork().Heal();
+  const Status status = SimulatedRecovery(simulator_, *cluster_).RecoverAll();
+  ReplaceClient();
+  const bool has_freed_file = status.ok() && Lookup("/file") == ErrorCode::kOk;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_freed_file), "has_freed_file");
 }
 
 // The location is delivered before the sum of the two delays has passed.
