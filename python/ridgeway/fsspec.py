@@ -218,7 +218,8 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             raise IsADirectoryError(errno.EISDIR, "Is a directory", path)
         check_write(self.client._get_connection(), resolved_path)
         if isinstance(self.object_store, FsspecObjectStore):
-            self.object_store._check_root(must_exist=entry is not None and bool(entry.locations))
+            self.object_store._check_presence(self.object_store._servers,
+                                              entry.locations if entry is not None else ())
         return resolved_path, entry
 
     def _add_target_sizes(self, items: Iterable[dict[str, Any]]) -> None:

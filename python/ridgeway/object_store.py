@@ -153,6 +153,21 @@ def _check_mounted(directory: str) -> None:
                           f"{mount_point!r} of {_FSTAB_PATH} is not mounted", directory)
 
 
+def _has_entries(directory: str) -> bool:
+    """False if `directory` is missing, or is empty as an unmounted mount point is."""
+    try:
+        with os.scandir(directory) as entries:
+            return any(True for _ in entries)
+    except OSError as error:  # The calls that use the directory report any other error.
+        return error.errno != errno.ENOENT
+
+
+def _make_absence_error(directory: str, server_directory: str) -> OSError:
+    return OSError(errno.EIO, "the object store's directory is missing or empty, although the "
+                   "store is in use; mount its file system, or for a new store create "
+                   f"{server_directory + '/.staging'!r}", directory)
+
+
 def _check_io_thread(file_system: object) -> None:
     """Raises if a call of `file_system` would wait for a thread that no longer runs."""
     if isinstance(file_system, (CachingFileSystem, DirFileSystem)):
@@ -174,7 +189,7 @@ class FsspecObjectStore:
     """Keeps each object in one file of any fsspec file system."""
 
     layout: Layout | None = None
-    _has_seen_root = False
+    _used_directories: frozenset[str] = frozenset()  # Those in which this store has seen entries.
 
     def __init__(self, url: str | os.PathLike[str], servers: Sequence[int] = (0,), *,
                  layout: Layout | None = None, **storage_options: Any) -> None:
@@ -222,18 +237,37 @@ class FsspecObjectStore:
         prefix = re.split(r"\{(?:object|group)", self._path_format)[0]
         return posixpath.join(posixpath.dirname(prefix).format(server=server), ".staging")
 
-    def _check_root(self, must_exist: bool = False) -> None:
-        """Only a new store may lack its root. Otherwise its file system may not be mounted.
+    def _get_local_directory(self, server: int) -> str:
+        """Returns the directory of `server`. The store must be local."""
+        staging_directory = _find_local_path(self._file_system, self._get_staging_directory(server))
+        assert staging_directory is not None
+        return posixpath.dirname(staging_directory)
 
-        The root is the deepest local directory that is the same for all objects.
+    def _check_presence(self, servers: Sequence[int], locations: Sequence[Location] = ()) -> None:
+        """Raises if a local store that is in use looks new, as it does before it is mounted.
+
+        A writer will use one of `servers`, for a file that has `locations`. The root is the deepest
+        directory that is the same for all objects.
         """
         prefix = re.split(r"\{(?:object|group|server)", self._path_format)[0]
         root = _find_local_path(self._file_system, posixpath.dirname(prefix).format())
-        if root is None or os.path.isdir(root):
-            self._has_seen_root = True
-        elif must_exist or self._has_seen_root:
-            raise OSError(errno.EIO, "the object store's directory is missing, although the store "
-                          "is in use; mount or create it", root)
+        if root is None:
+            return
+        # Another thread can create the directories, and record them, after a check of this one.
+        used_directories = self._used_directories
+        for directory in map(self._get_local_directory, servers):
+            if os.path.isdir(f"{directory}/.staging") or _has_entries(directory):
+                self._used_directories |= {root, directory}
+                return
+            if directory in used_directories:
+                raise _make_absence_error(directory, directory)
+        if _has_entries(root):
+            self._used_directories |= {root}
+        elif root in used_directories:
+            raise _make_absence_error(root, directory)
+        directories = [self._get_local_directory(server) for server, _ in locations]
+        if directories and not any(map(_has_entries, directories)):
+            raise _make_absence_error(directories[0], directory)
 
     def read_range(self, location: Location, start: int, end: int) -> bytes:
         path = self._get_path(location)
@@ -250,7 +284,6 @@ class FsspecObjectStore:
         return self._file_system.size(self._get_path(location))
 
     def create_object(self) -> tuple[Location, ObjectWriter]:
-        self._check_root()
         # Among billions of random 63-bit ids, some are equal.
         while True:
             location = Location(secrets.choice(self._servers), secrets.randbits(63))
@@ -258,10 +291,11 @@ class FsspecObjectStore:
             if not self._file_system.exists(path):
                 break
         if local_path := _find_local_path(self._file_system, path):
-            directory = _find_local_path(self._file_system,
-                                         self._get_staging_directory(location.server))
-            writer = _SyncingWriter(local_path, f"{directory}/{location.object}")
-            self._has_seen_root = True
+            self._check_presence([location.server])
+            directory = self._get_local_directory(location.server)
+            writer = _SyncingWriter(local_path, f"{directory}/.staging/{location.object}")
+            if directory not in self._used_directories:
+                self._check_presence([location.server])  # Records the new directories.
             return location, writer
         self._file_system.makedirs(posixpath.dirname(path), exist_ok=True)
         return location, self._file_system.open(path, "wb", autocommit=True)

@@ -8,8 +8,10 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
+#include <filesystem>
 #include <mutex>
 
 #include "base/check.h"
@@ -62,6 +64,15 @@ Status CheckMounted(const std::string& directory) {
   return {};
 }
 
+// False if `directory` is missing, or is empty as an unmounted mount point is. After any other
+// error it is true, and the calls that use the directory report their own errors.
+bool HasEntries(const std::string& directory) {
+  std::error_code error;
+  const std::filesystem::directory_iterator entry(directory, error);
+  if (error) return error != std::errc::no_such_file_or_directory;
+  return entry != std::filesystem::directory_iterator();
+}
+
 // Implements the methods of Object in `Interface`.
 template <typename Interface>
 class LocalFile : public Interface {
@@ -102,11 +113,12 @@ class LocalFile : public Interface {
 
 class DirectoryStore final : public ObjectStore {
  public:
-  DirectoryStore(std::string path_template, std::string root_directory, std::string base_directory,
+  DirectoryStore(std::string path_template, std::string root_directory, std::string base_template,
                  uint32_t server)
       : path_template_(std::move(path_template)),
         root_directory_(std::move(root_directory)),
-        base_directory_(std::move(base_directory)),
+        base_template_(std::move(base_template)),
+        base_directory_(FormatPath(base_template_, {.server = server})),
         server_(server) {}
 
   Result<std::shared_ptr<Object>> OpenObject(const Location& location) override {
@@ -117,7 +129,7 @@ class DirectoryStore final : public ObjectStore {
   }
 
   Result<std::shared_ptr<StagedObject>> CreateObject() override;
-  void RequireExistence() override { must_exist_ = true; }
+  Status CheckPresence(std::span<const Location> locations) override;
 
   Status ConfirmObject(const PendingObject& object) override {
     const std::string path = GetEntryPath(object);
@@ -164,10 +176,13 @@ class DirectoryStore final : public ObjectStore {
 
   const std::string path_template_;
   const std::string root_directory_;  // Of all servers.
+  const std::string base_template_;   // Of each server's directory.
   const std::string base_directory_;
   const uint32_t server_;
   const bool can_link_descriptors_ = access("/proc/self/fd", F_OK) == 0;
-  std::atomic<bool> must_exist_ = access(root_directory_.c_str(), F_OK) == 0;
+  // Whether these directories are known to have had entries.
+  std::atomic<bool> is_root_used_ = HasEntries(root_directory_);
+  std::atomic<bool> is_base_used_ = HasEntries(base_directory_);
   std::mutex mutex_;
   // The ancestors of any other directory may be unsynced, if another writer has just created it.
   absl::flat_hash_set<std::string> durable_directories_;
@@ -233,6 +248,30 @@ class StagedFile final : public LocalFile<StagedObject> {
   std::atomic<bool> has_failed_sync_ = false;  // The kernel may have dropped written bytes.
 };
 
+Status DirectoryStore::CheckPresence(std::span<const Location> locations) {
+  const auto make_error = [&](const std::string& directory) {
+    return Status(ErrorCode::kIoError,
+                  fmt::format("the object store's directory {} is missing or empty, although files "
+                              "have objects; mount its file system, or for a new store create {}",
+                              QuoteText(directory), QuoteText(base_directory_ + "/.staging")));
+  };
+  if (!locations.empty()) is_root_used_ = true;
+  // Another thread can create the directories, and set the flags, after a check of this one.
+  const bool was_root_used = is_root_used_;
+  const bool was_base_used = is_base_used_;
+  if (access((base_directory_ + "/.staging").c_str(), F_OK) == 0 || HasEntries(base_directory_)) {
+    is_root_used_ = is_base_used_ = true;
+    return {};
+  }
+  if (was_base_used) return make_error(base_directory_);
+  if (was_root_used && !HasEntries(root_directory_)) return make_error(root_directory_);
+  const auto is_server_used = [&](const Location& location) {
+    return HasEntries(FormatPath(base_template_, location));
+  };
+  if (locations.empty() || std::ranges::any_of(locations, is_server_used)) return {};
+  return make_error(FormatPath(base_template_, locations.front()));
+}
+
 Result<std::shared_ptr<StagedObject>> DirectoryStore::CreateObject() {
   Location location{.server = server_};
   do {  // Among billions of random 63-bit ids, some are equal.
@@ -243,9 +282,10 @@ Result<std::shared_ptr<StagedObject>> DirectoryStore::CreateObject() {
   const std::string directory(GetParentPath(path));
   if (access(directory.c_str(), F_OK) != 0) {
     RIDGEWAY_RETURN_IF_ERROR(CheckMounted(directory));
+    RIDGEWAY_RETURN_IF_ERROR(CheckPresence({}));
     RIDGEWAY_RETURN_IF_ERROR(CreateDirectory(directory));
   }
-  must_exist_ = true;
+  is_root_used_ = is_base_used_ = true;
   // The kernel frees a file without a name when the process dies. NFS, for one, has no such files.
   Descriptor file(
       can_link_descriptors_ ? open(directory.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, 0666) : -1);
@@ -284,12 +324,6 @@ Status DirectoryStore::MoveObject(int file, const std::string& staging_path, boo
 
 Status DirectoryStore::CreateDirectory(const std::string& directory) {
   if (IsRootPath(directory) || access(directory.c_str(), F_OK) == 0) return {};
-  if (must_exist_ && directory == root_directory_ && access(directory.c_str(), F_OK) != 0) {
-    return Status(ErrorCode::kIoError,
-                  fmt::format("the object store {} is missing, although files have objects; mount "
-                              "its file system, or create the directory",
-                              QuoteText(directory)));
-  }
   RIDGEWAY_RETURN_IF_ERROR(CreateDirectory(std::string(GetParentPath(directory))));
   {
     const std::lock_guard lock(mutex_);
@@ -335,8 +369,8 @@ Result<std::unique_ptr<ObjectStore>> OpenDirectoryStore(const std::string& path_
     const std::string base_format(GetParentPath(format.substr(0, field_offset)));
     const std::string root_format(
         GetParentPath(format.substr(0, std::min(field_offset, format.find("{server")))));
-    return {std::make_unique<DirectoryStore>(format, FormatPath(root_format, {}),
-                                             FormatPath(base_format, {.server = server}), server)};
+    return {
+        std::make_unique<DirectoryStore>(format, FormatPath(root_format, {}), base_format, server)};
   } catch (const fmt::format_error& error) {
     return MakeArgumentError(
         "the object store's template {} is invalid: {}; its fields are server, object and group",

@@ -35,7 +35,8 @@ Status CopyRange(ByteSource& source, uint64_t start, uint64_t end, StagedObject&
 }
 
 Result<std::shared_ptr<StagedObject>> CreateObject(const Contents& base) {
-  if (!base.locations().empty()) base.store().RequireExistence();
+  if (!base.locations().empty())
+    RIDGEWAY_RETURN_IF_ERROR(base.store().CheckPresence(base.locations()));
   return base.store().CreateObject();
 }
 
@@ -102,6 +103,8 @@ Status Draft::Write(uint64_t offset, std::string_view data) {
 
 Status Draft::Truncate(uint64_t size) {
   if (size == 0) {
+    // A shell publishes this truncation before its first write, which then finds no locations.
+    if (UsesBase()) RIDGEWAY_RETURN_IF_ERROR(base_->store().CheckPresence(base_->locations()));
     staged_ = nullptr;
     kept_part_count_ = 0;
     kept_bytes_ = 0;

@@ -55,9 +55,9 @@ class ObjectStore {
 
   virtual Result<std::shared_ptr<Object>> OpenObject(const Location& location) = 0;
   virtual Result<std::shared_ptr<StagedObject>> CreateObject() = 0;
-  // Declares that the store has had objects. If it is missing, as before its file system is
-  // mounted, CreateObject then fails instead of creating it.
-  virtual void RequireExistence() {}
+  // Precedes a change of a file that has `locations`. Fails if the store looks new, as it does
+  // before its file system is mounted. CreateObject then does not create it either.
+  virtual Status CheckPresence(std::span<const Location> /*locations*/) { return {}; }
   // These remove the staging entry. ConfirmObject follows the publication, and fails if a collector
   // has removed the entry first, and so may free the object.
   virtual Status ConfirmObject(const PendingObject& object) = 0;

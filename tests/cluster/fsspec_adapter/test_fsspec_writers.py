@@ -16,6 +16,7 @@ import pytest
 
 import ridgeway.fsspec
 from node_pause import pause_nodes, raise_timeout, schedule_signal_handler
+from ridgeway.object_store import FsspecObjectStore
 
 for_each_wrapper = pytest.mark.parametrize("mode, data, compression", [
     (mode, data, compression) for mode, data in [("wb", b"new"), ("w", "new")]
@@ -67,6 +68,35 @@ def test_store_that_has_disappeared_is_not_created_again(file_system, directory,
     with pytest.raises(OSError, match="directory is missing"):
         file_system.pipe(f"{directory}/new", b"new")
     assert not (tmp_path / "objects").exists()
+
+
+@pytest.mark.parametrize("mount_point", ["nfs", "nfs/0"])
+def test_empty_mount_point_takes_no_overwrite(cluster, file_system, path, tmp_path, mount_point):
+    (tmp_path / mount_point).mkdir(parents=True)
+    unmounted = fsspec.filesystem("ridgeway", config=cluster.config_path,
+                                  object_store=tmp_path / "nfs")
+    with pytest.raises(OSError, match="directory is missing or empty"):
+        unmounted.open(path, "wb")
+    assert (file_system.cat(path), list((tmp_path / mount_point).iterdir())) == (b"old", [])
+    (tmp_path / "nfs/0/.staging").mkdir(parents=True)  # It is a new store after all.
+    unmounted.pipe(path, b"new")
+    assert unmounted.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("mount_point", ["objects", "objects/0"])
+def test_mount_point_that_has_become_empty_takes_no_new_file(file_system, directory, path, tmp_path,
+                                                             mount_point):
+    (tmp_path / mount_point).rename(tmp_path / "moved")
+    (tmp_path / mount_point).mkdir()
+    with pytest.raises(OSError, match="directory is missing or empty"):
+        file_system.pipe(f"{directory}/new", b"new")
+    assert not list((tmp_path / mount_point).iterdir())
+
+
+def test_new_server_takes_an_overwrite(cluster, file_system, path, tmp_path):
+    store = FsspecObjectStore(tmp_path / "objects", servers=[1])
+    fsspec.filesystem("ridgeway", config=cluster.config_path, object_store=store).pipe(path, b"new")
+    assert file_system.cat(path) == b"new"
 
 
 def test_store_on_an_unmounted_file_system_of_fstab_is_not_created(cluster, directory, tmp_path):

@@ -498,11 +498,33 @@ def test_new_file_creates_no_second_store(create_mount, mount, tmp_path):
     assert not (tmp_path / "nfs").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like a new store beside imported locations")
-def test_empty_mount_point_without_a_line_in_fstab_takes_no_overwrite(create_mount, mount,
-                                                                      tmp_path):
+@pytest.mark.parametrize("mount_point", ["nfs", "nfs/0"])
+@pytest.mark.parametrize("command", ["echo lost > file", "echo lost >> file", "truncate -s 0 file"])
+def test_empty_mount_point_without_a_line_in_fstab_takes_no_overwrite(create_mount, mount, tmp_path,
+                                                                      mount_point, command):
     (mount / "file").write_bytes(b"former")
-    (tmp_path / "nfs").mkdir()
-    with suppress(OSError):
-        (create_mount(store=tmp_path / "nfs") / "file").write_bytes(b"lost")
-    assert os.listdir(tmp_path / "nfs") == []
+    (tmp_path / mount_point).mkdir(parents=True)
+    late_mount = create_mount(store=tmp_path / "nfs")
+    result = subprocess.run(["bash", "-c", command], cwd=late_mount, capture_output=True, text=True)
+    assert "Input/output error" in result.stderr
+    assert os.listdir(tmp_path / mount_point) == []
+    assert (mount / "file").read_bytes() == b"former"
+
+
+@pytest.mark.parametrize("mount_point", ["objects", "objects/0"])
+def test_mount_point_that_has_become_empty_takes_no_new_file(mount, tmp_path, mount_point):
+    (mount / "first").write_bytes(b"data")
+    os.rename(tmp_path / mount_point, tmp_path / "unmounted")
+    (tmp_path / mount_point).mkdir()
+    with expect_errno(errno.EIO):
+        (mount / "second").write_bytes(b"lost")
+    assert os.listdir(tmp_path / mount_point) == []
+
+
+def test_new_server_and_declared_store_take_overwrites(create_mount, mount, tmp_path):
+    (mount / "file").write_bytes(b"former")
+    (create_mount("--server", 1) / "file").write_bytes(b"second")
+    assert (mount / "file").read_bytes() == b"second"
+    (tmp_path / "other/0/.staging").mkdir(parents=True)
+    (create_mount(store=tmp_path / "other") / "file").write_bytes(b"third")
+    assert (create_mount(store=tmp_path / "other") / "file").read_bytes() == b"third"
