@@ -32,4 +32,9 @@ under `peak` with 2,000 clients. These are the counters of their interfaces over
 
 The cost of an operation falls with the rate, as more of them share a round and a log entry. So the manual's figure fits the rates for which it sizes a link.
 
+## The memory of an entry
+
+No journal entry had the run behind the 176 bytes of an entry with a long name and 14 locations. One node imported 1M and then 2M further entries, in directories of 1,000. Its resident size rose from 205.6 to 546.4 MB, which is 170 bytes for each,
+and from 89.0 to 202.1 MB with the short entries, which is 57. The page now gives both the rule and these figures.
+
 **Tests.** `test_documentation_references.py` and `test_documentation_examples.py` check the links, commands and examples. No test checks the prose.
