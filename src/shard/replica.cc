@@ -325,7 +325,8 @@ void Replica::ConfirmRead(absl::AnyInvocable<void(bool is_confirmed)> done) {
 }
 
 void Replica::DropLargeCuts() {
-  components_->cuts.DropLargeCuts(GetCutLimits(components_->context.node));
+  components_->cuts.DropLargeCuts(GetCutLimits(components_->context.node),
+                                  /*is_leader=*/components_->leader != nullptr);
 }
 
 pb::OpenCuts Replica::DescribeCuts() const { return components_->cuts.DescribeCuts(); }

@@ -11,9 +11,6 @@ namespace ridgeway {
 // Exists during the search of EnableGarbageQueues, and keeps a restore from creating copies.
 inline constexpr std::string_view kSearchSuspension = "enable";
 
-// Exists from before DisableGarbageQueues changes the settings until the end of its search.
-inline constexpr std::string_view kDisableSuspension = "disable";
-
 inline constexpr std::string_view kSharingAdvice =
     "delete all but one file of each location, or purge them from the trash";
 

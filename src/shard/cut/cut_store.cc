@@ -10,6 +10,7 @@
 #include "base/coverage.h"
 #include "shard/cut/audit.h"
 #include "shard/cut/scan_cuts.h"
+#include "shard/recovery/suspension.h"
 
 namespace ridgeway {
 namespace {
@@ -25,6 +26,8 @@ constexpr Duration kRunningScanAge = 10s;
 // through the controller.
 constexpr Duration kMaxDirectReportSkew = 1s;
 constexpr Duration kMaxRelayedReportSkew = 5s;
+// Writes wait meanwhile, so this is half their default timeout.
+constexpr Duration kMaxSearchExcessTime = 5s;
 // Another thread frees the pages of a dropped cut.
 constexpr Duration kPageReleaseDelay = 100ms;
 
@@ -89,7 +92,11 @@ void CutStore::PinWholeState(uint64_t cut_id, const ShardState& state, const Cut
   if (!fits()) DropAllScans();
   if (!fits() && !cuts_.empty() && !state.recovery.is_offline())
     return RecordMemoryShortage(cut_id);
-  AddCut(cut_id, state, image, image_bytes).shard_image = image;
+  Cut& cut = AddCut(cut_id, state, image, image_bytes);
+  cut.shard_image = image;
+  cut.is_disable_search =
+      std::ranges::count(state.name_space.store().garbage_queue().header().suspensions(),
+                         kDisableSuspension) > 0;
   // An audit runs later on the same executor, so it never reads `retries`.
   loop_.RunInBackground(
       BackgroundExecutor::kScan,
@@ -131,7 +138,7 @@ CutStore::CutMap::iterator CutStore::FindOldestScan() {
   return std::ranges::find_if(cuts_, [](const auto& item) { return item.second.is_scan(); });
 }
 
-void CutStore::DropLargeCuts(const CutLimits& limits) {
+void CutStore::DropLargeCuts(const CutLimits& limits, bool is_leader) {
   const auto has_large_images = [&] {
     return FindOldestScan() != cuts_.end() && SumImageBytes() > limits.max_scan_image_bytes;
   };
@@ -142,8 +149,18 @@ void CutStore::DropLargeCuts(const CutLimits& limits) {
   if (const auto scan = FindOldestScan(); scan != cuts_.end()) {
     if (GetPinnedBytes() > GetMaxScanPinnedBytes(limits)) DropCut(scan);
   } else if (GetPinnedBytes() > limits.max_pinned_bytes) {
-    DropCut(cuts_.begin());
+    DropOldestCutAboveLimit(is_leader);
   }
+}
+
+void CutStore::DropOldestCutAboveLimit(bool is_leader) {
+  Cut& cut = cuts_.begin()->second;
+  cut.first_excess_time = std::min(cut.first_excess_time, loop_.Now());
+  if (is_leader && cut.is_disable_search &&
+      loop_.Now() - cut.first_excess_time < kMaxSearchExcessTime) {
+    return;
+  }
+  DropCut(cuts_.begin());
 }
 
 void CutStore::DropAbandonedScans() {

@@ -32,8 +32,9 @@ class CutStore {
   void RecordPinResult(uint64_t log_index, uint64_t cut_id);
 
   // Call it after each measurement of the memory. Drops scans near the `limits`. Without scans,
-  // drops the oldest cut above `limits.max_pinned_bytes`.
-  void DropLargeCuts(const CutLimits& limits);
+  // drops the oldest cut above `limits.max_pinned_bytes`. Writes wait above that limit, so a leader
+  // can keep the cut of a search of 'garbage disable' for a few seconds more.
+  void DropLargeCuts(const CutLimits& limits, bool is_leader = false);
 
   // For a write that would otherwise wait for pinned pages. The cuts share their old pages, and
   // free them in the background, so there is no time to try one at a time.
@@ -71,6 +72,8 @@ class CutStore {
     const EntryTree& live_tree;
     std::optional<std::string> scan_owner;  // See pb::SubtreeIntent.
     uint64_t scan_token = 0;
+    bool is_disable_search = false;                  // It was pinned during kDisableSuspension.
+    TimePoint first_excess_time = TimePoint::max();  // Of CutLimits::max_pinned_bytes.
     TimePoint first_request_time = TimePoint::max();
     TimePoint last_request_time = TimePoint::min();
     TimePoint last_read_time = TimePoint::min();  // Of a request other than a keep-alive.
@@ -91,6 +94,7 @@ class CutStore {
   void ReleaseCut(uint64_t cut_id);
   void DropAbandonedScans();
   CutMap::iterator FindOldestScan();
+  void DropOldestCutAboveLimit(bool is_leader);
   void DropCut(CutMap::iterator cut);
   void RecordMemoryShortage(uint64_t cut_id);
   void SetExpiry(uint64_t cut_id, Duration delay);

@@ -11,6 +11,9 @@ inline constexpr std::string_view kRecoverySuspension = "recover-shard";
 // The queue has got its first settings, and a replica may lack them.
 inline constexpr std::string_view kStartSuspension = "first-settings";
 
+// Exists during the searches of 'garbage disable', whose cuts a leader keeps. See CutStore.
+inline constexpr std::string_view kDisableSuspension = "disable";
+
 // A restore has left files that share a location.
 inline constexpr std::string_view kSharingSuspension = "shared-locations";
 

@@ -4,7 +4,6 @@ import concurrent.futures
 import itertools
 import threading
 
-import pytest
 import ridgeway
 
 from node_processes import run_nodes
@@ -18,7 +17,7 @@ def create_large_file(client, path, index):
     client.create(path, locations=[(7, 2**60 + 1000 * index + offset) for offset in range(1000)])
 
 
-def test_disable_succeeds_or_exposes_no_backlog_on_a_full_node(create_cluster):
+def test_disable_succeeds_on_a_full_node_under_writes(create_cluster):
     cluster = create_cluster(node_count=1)
     cluster.run("garbage", "enable", "--delay", 86400)
     cluster.stop()
@@ -39,18 +38,8 @@ def test_disable_succeeds_or_exposes_no_backlog_on_a_full_node(create_cluster):
         with concurrent.futures.ThreadPoolExecutor(1) as executor:
             executor.submit(update_files)
             try:
-                result = cluster.run("garbage", "disable", expected_status=None)
+                cluster.run("garbage", "disable")
             finally:
                 stop_event.set()
         status = cluster.run_json("garbage", "status")
-    state = (status["enabled"], status["suspensions"])
-    if result.returncode == 0:
-        assert state == (False, [])
-    else:
-        if "settings are unchanged" in result.stderr:  # The first search failed.
-            assert state == (True, [])
-        else:
-            assert "delivery stays suspended" in result.stderr
-            assert state == (False, ["disable"])
-        assert "dropped cut" in result.stderr
-        pytest.xfail("the command should succeed, but the node drops the cut of its search")
+    assert (status["enabled"], status["suspensions"]) == (False, [])

@@ -83,6 +83,34 @@ TEST_F(GarbageSuspensionTest, InterruptedDisableLeavesNoDeliverableEntryOfAFile)
   });
 }
 
+// The first search cannot find an entry that is added between its end and the new settings.
+TEST_F(GarbageSuspensionTest, DisableFindsTheEntriesOfConcurrentDeletes) {
+  RunScript([&](Actor& actor) {
+    constexpr int kCopyCount = 400;
+    RunSuccessfully(actor, "garbage enable --delay 3600");
+    RunSuccessfully(actor, "create /kept --location 1:1");
+    for (int index = 0; index < kCopyCount; ++index)
+      RunSuccessfully(actor, fmt::format("create /copy{} --location 1:1", index));
+    int deleted_count = 0;
+    bool is_deleting = false;
+    const CommandRecord command = world_.RunCommand(actor, "garbage disable", [&] {
+      world_.observer().PollReplicas();
+      if (world_.observer().shards().at(kFirstShard).garbage.settings().enabled() &&
+          deleted_count < kCopyCount && !std::exchange(is_deleting, true)) {
+        world_.clients().Delete(fmt::format("/copy{}", deleted_count++),
+                                [&](const CallRecord&) { is_deleting = false; });
+      }
+      return false;
+    });
+    while (is_deleting) actor.Sleep(1ms);
+    EXPECT_TRUE(command.has_succeeded()) << command.errors;
+    EXPECT_LT(deleted_count, kCopyCount);
+    const nlohmann::json status = FetchGarbageStatus(actor);
+    EXPECT_EQ(status["location_count"], 0);
+    EXPECT_TRUE(status["suspensions"].empty());
+  });
+}
+
 // The search covers a restore's last write only if it follows the end of that restore's fence.
 TEST_F(GarbageSuspensionTest, ResumeTakesARestoreOverEvenIfNoSuspensionIsFree) {
   int takeover_count = 0;

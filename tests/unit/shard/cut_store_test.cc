@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "runtime/linux/loop/linux_event_loop.h"
+#include "shard/recovery/suspension.h"
 
 namespace ridgeway {
 namespace {
@@ -120,6 +123,30 @@ TEST_F(CutMemoryTest, AllScansGoAtOnceAndBeforeABackup) {
   EXPECT_TRUE(IsOpen(backup_id));
   // Otherwise a stream of scans would keep the backup from being dropped.
   EXPECT_FALSE(IsOpen(BeginCut("reader")));
+}
+
+TEST_F(CutMemoryTest, OnlyALeaderKeepsTheCutOfADisableAboveTheLimitAndNotForLong) {
+  GarbageQueue& queue = state_.name_space.store().garbage_queue();
+  WriteLargeFiles(state_, Operation::kCreate);
+  const uint64_t backup_id = BeginCut(nullptr);
+  queue.Suspend(kDisableSuspension);
+  const uint64_t search_id = BeginCut(nullptr);
+  CutStore follower_cuts(*loop_);
+  follower_cuts.Pin(search_id, state_);
+  WriteLargeFiles(state_, Operation::kDelete);
+  limits_.max_pinned_bytes = 4 << 20;
+  follower_cuts.DropLargeCuts(limits_, /*is_leader=*/false);
+  EXPECT_EQ(follower_cuts.DescribeCuts().cut_count(), 0);
+
+  const TimePoint start_time = loop_->Now();
+  cuts_.DropLargeCuts(limits_, /*is_leader=*/true);
+  EXPECT_FALSE(IsOpen(backup_id));
+  while (IsOpen(search_id) && loop_->Now() - start_time < 1min) {
+    std::this_thread::sleep_for(50ms);
+    cuts_.DropLargeCuts(limits_, /*is_leader=*/true);
+  }
+  EXPECT_GE(loop_->Now() - start_time, 5s);
+  EXPECT_FALSE(IsOpen(search_id));
 }
 
 TEST(CutStoreTest, AnotherIdForTheSameLogEntryIsCorruption) {
