@@ -15,6 +15,11 @@ bool HaveSameVoters(const pb::GroupStatus& left, const pb::GroupStatus& right) {
   return std::ranges::equal(left.replicas(), right.replicas());
 }
 
+bool HaveSameProcess(const pb::NodeStatus& left, const pb::NodeStatus& right) {
+  return left.process().pid() == right.process().pid() &&
+         left.process().boot_id() == right.process().boot_id();
+}
+
 }  // namespace
 
 Status RetryIfReplicasMove(Session& session, absl::FunctionRef<Status()> read_new_cut) {
@@ -24,9 +29,12 @@ Status RetryIfReplicasMove(Session& session, absl::FunctionRef<Status()> read_ne
     if (status.code() != ErrorCode::kUnavailable || attempt_count == kMaxAttemptCount)
       return status;
     Result<pb::StatusReply> later = session.GetClusterStatus();
-    if (!later.ok() || std::ranges::equal(earlier.shards(), later->shards(), HaveSameVoters))
+    if (!later.ok()) return status;
+    const bool has_moved = !std::ranges::equal(earlier.shards(), later->shards(), HaveSameVoters);
+    if (!has_moved && std::ranges::equal(earlier.nodes(), later->nodes(), HaveSameProcess))
       return status;
-    PrintMessage("replicas have moved; starting again with a new cut");
+    PrintMessage(fmt::format("replicas have {}; starting again with a new cut",
+                             has_moved ? "moved" : "restarted"));
     earlier = *std::move(later);
   }
 }
