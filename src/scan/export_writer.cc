@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <climits>
 #include <cstdio>
 #include <utility>
@@ -13,7 +14,10 @@
 #include "admin/json_string.h"
 #include "admin/output.h"
 #include "base/check.h"
+#include "runtime/cluster_time.h"
+#include "transfer/entry_json.h"
 #include "transfer/entry_record.h"
+#include "transfer/export_mark.h"
 #include "transfer/export_mtime.h"
 
 namespace ridgeway {
@@ -56,10 +60,14 @@ Status ExportWriter::Begin() {
 }
 
 Status ExportWriter::RecordStartTime(Session& session) {
-  struct stat output = {};
-  if (fstat(STDOUT_FILENO, &output) != 0 || !S_ISREG(output.st_mode)) return Status();
   RIDGEWAY_ASSIGN_OR_RETURN(clock, FetchExportClock(session));
-  if (!clock.issue_time_ns) return Status();
+  // A clock that is behind must not mark recent files, since equal trees should give equal lines.
+  const int64_t local_time_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  max_present_mtime_ns_ =
+      std::max(clock.issue_time_ns.value_or(0), local_time_ns) + kMaxClockSkew / 1ns;
+  struct stat output = {};
+  if (fstat(STDOUT_FILENO, &output) != 0 || !S_ISREG(output.st_mode) || !clock.issue_time_ns)
+    return Status();
   const int64_t time_ns = clock.MakeExportMtimeNs(*clock.issue_time_ns);
   const int64_t mtime_ns = output.st_mtim.tv_sec * 1'000'000'000 + output.st_mtim.tv_nsec;
   if (has_only_opening_brace_ || output.st_size == 0) {
@@ -70,6 +78,14 @@ Status ExportWriter::RecordStartTime(Session& session) {
   return Status();
 }
 
+void ExportWriter::FormatEntry(std::string_view path, const Entry& entry,
+                               std::string& output) const {
+  AppendEntryJson(path, entry, EntryDetail::kImportable, output);
+  if (!entry.locations.empty() && entry.mtime_ns > max_present_mtime_ns_)
+    output.insert(output.end() - 1, kFutureMtimeMark);
+  output += '\n';
+}
+
 Status ExportWriter::WriteLines(std::string_view lines) {
   has_root_ = true;
   std::string text;
@@ -78,6 +94,7 @@ Status ExportWriter::WriteLines(std::string_view lines) {
     const std::string_view line = lines.substr(0, lines.find('\n') + 1);
     RIDGEWAY_CHECK(line.ends_with(kRecordEnd));
     lines.remove_prefix(line.size());
+    ++line_count_;
     const bool is_greatest = line > withheld_line_;
     AppendLine(is_greatest ? withheld_line_ : line, kContinuedRecordEnd, text);
     if (is_greatest) withheld_line_ = line;
@@ -101,7 +118,9 @@ Status ExportWriter::WriteText(std::string_view text) {
 
 Status ExportWriter::Finish(std::string_view root_path, const Status& result) {
   std::string last_line;
-  AppendLine(withheld_line_, result.ok() ? kFinalRecordEnd : kContinuedRecordEnd, last_line);
+  AppendLine(withheld_line_,
+             result.ok() ? FormatFinalRecordEnd(line_count_) : std::string(kContinuedRecordEnd),
+             last_line);
   const Status write_status = WriteText(last_line);
   if (!write_status.ok()) return result.ok() ? write_status : result;
   if (has_only_opening_brace_ && HasOutputFileSize(1) &&

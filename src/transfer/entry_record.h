@@ -21,7 +21,8 @@ struct EntryRecord {
   uint64_t size = 0;
   std::optional<int64_t> mtime_ns;
   std::vector<Location> locations;
-  std::string attribute_block;  // As in a request. That of a backup may also have a seal.
+  std::string attribute_block;    // As in a request. That of a backup may also have a seal.
+  bool had_future_mtime = false;  // See ExportMark.
 
   // Set only with ParseOptions::is_update.
   bool has_type = false;
@@ -82,12 +83,6 @@ bool HasAttribute(EntryType type, RecordField field);
 
 // The type of the last line of an export that has failed.
 inline constexpr std::string_view kIncompleteExportType = "incomplete";
-
-// An export writes this instead of the closing brace of each record but its last. JSON parsers
-// ignore the tab, so the evidence of a complete export needs no field and no further line.
-inline constexpr std::string_view kContinuedRecordEnd = "\t}";
-// And this in its last record. Earlier releases wrote only the brace there.
-inline constexpr std::string_view kFinalRecordEnd = "\t }";
 
 // Returns true if `entry` has each attribute of `record`, and with `is_exact` no other.
 bool HasAttributesOf(const Entry& entry, const EntryRecord& record, bool is_exact);

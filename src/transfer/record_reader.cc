@@ -3,6 +3,7 @@
 #include "admin/parsing.h"
 #include "base/check.h"
 #include "base/errors.h"
+#include "transfer/export_mark.h"
 
 namespace ridgeway {
 namespace {
@@ -88,6 +89,7 @@ std::vector<RecordReader::Outcome> RecordReader::ParseBlock(Block block,
                           .ends_input = !parser->CanContinue()});
       if (outcomes.back().ends_input) return outcomes;
     } else if (std::optional<EntryRecord>& record = *result) {
+      record->had_future_mtime = ParseExportMark(line).value_or(ExportMark()).has_future_mtime;
       outcomes.push_back(
           {.line_number = line_number,
            .record = std::move(*record),
@@ -120,11 +122,13 @@ void RecordReader::StartNextBlock() {
       at_end_of_input_ = true;
       break;
     }
-    if (const std::string_view text = TrimSpace(*line); !text.empty()) {
-      ends_with_final_record_ = text.ends_with(kFinalRecordEnd);
-      const bool is_continued = text.ends_with(kContinuedRecordEnd);
+    if (!TrimSpace(*line).empty()) {
+      const std::optional<ExportMark> mark = ParseExportMark(*line);
+      ends_with_final_record_ = mark && mark->final_record_count;
+      const bool is_continued = mark && !mark->final_record_count;
       has_continued_line_ |= is_continued;
       has_final_line_ |= !is_continued;
+      if (mark) missing_export_line_count_ += mark->final_record_count.value_or(0) - 1;
     }
     block.text.append(*line);
     block.line_sizes.push_back(line->size());

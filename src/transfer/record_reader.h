@@ -42,8 +42,11 @@ class RecordReader {
   // After the end of the input: true if it has lines of an export, but not that export's last one.
   bool IsTruncatedExport() const { return has_continued_line_ && !has_final_line_; }
 
-  // After the end of the input: true if its last line is that of an export.
-  bool IsCompleteExport() const { return ends_with_final_record_; }
+  // After the end of the input: true if its last line is that of an export, and it has as many
+  // lines of exports as their last lines state.
+  bool IsCompleteExport() const {
+    return ends_with_final_record_ && missing_export_line_count_ == 0;
+  }
 
   // After the end of the input: true if an export has written some of its lines.
   bool HasExportLines() const { return has_continued_line_ || ends_with_final_record_; }
@@ -78,10 +81,11 @@ class RecordReader {
   const ParseOptions options_;
   std::unique_ptr<RecordParser> parser_;  // Only finds where records end.
   bool at_end_of_input_ = false;
-  bool has_continued_line_ = false;  // See kContinuedRecordEnd.
+  bool has_continued_line_ = false;  // See export_mark.h.
   bool has_final_line_ = false;
-  bool ends_with_final_record_ = false;  // See kFinalRecordEnd.
-  Status input_error_;                   // Reported after the last block.
+  bool ends_with_final_record_ = false;
+  uint64_t missing_export_line_count_ = 0;  // Modulo 2^64, since a count follows its lines.
+  Status input_error_;                      // Reported after the last block.
   uint64_t error_line_number_ = 0;
   std::deque<std::future<std::vector<Outcome>>> pending_blocks_;
   std::vector<Outcome> outcomes_;

@@ -179,14 +179,13 @@ Status RunExport(Session& session, const ScanArguments& arguments) {
   if (isatty(STDOUT_FILENO) == 0) progress.emplace("export", 0);
   const Result<std::string> root_path =
       NormalizePath(arguments.path);  // The scan reports an error.
+  ExportWriter writer;
   const auto format_entry = [&](std::string_view path, const Entry& entry, std::string& output) {
     // An import creates such a root by itself.
     if (entry.is_directory() && entry.attribute_block.empty() && path == *root_path) return;
-    AppendEntryJson(path, entry, EntryDetail::kImportable, output);
-    output += '\n';
+    writer.FormatEntry(path, entry, output);
     if (progress) progress->AddEntries(1);
   };
-  ExportWriter writer;
   RIDGEWAY_RETURN_IF_ERROR(writer.Begin());
   if (const Status status = writer.RecordStartTime(session); !status.ok())
     return writer.Finish(arguments.path, status);

@@ -232,3 +232,23 @@ def test_complete_listing_undoes_a_truncated_one_within_the_garbage_delay(cluste
     cluster.run("garbage", "enable", "--delay", 0)
     assert drain_garbage(cluster, client) == []
     assert {path: entry.locations[0].object for path, entry in client.walk("/m/d")} == FILES
+
+
+def test_mirror_removes_nothing_for_an_export_that_lacks_a_line(cluster):
+    lines = cluster.run("export", "/m").stdout.splitlines(keepends=True)
+    for kept_lines in [lines[:1] + lines[2:], lines[-1:], lines[:2] + lines[-1:] + lines[-1:]]:
+        result = cluster.run("import", "-", "--mirror", "/m", stdin="".join(kept_lines).encode(),
+                             expected_status=1)
+        assert "--expected-count" in result.stderr
+    assert FILES.keys() <= cluster.export_entries().keys()
+
+
+def test_mirror_accepts_sorted_and_concatenated_exports(cluster, client):
+    create_files(client, "/m/e", [20, 21])
+    client.update("/m/e/21", mtime_ns=2**62)  # The last line then has a further mark.
+    lines = [line for path in ["/m/d", "/m/e"]
+             for line in cluster.run("export", path).stdout.splitlines(keepends=True)]
+    for input_lines in [lines, sorted(lines)]:
+        client.create("/m/obsolete")
+        cluster.run("import", "-", "--mirror", "/m", stdin="".join(input_lines).encode())
+        assert "/m/obsolete" not in cluster.export_entries()
