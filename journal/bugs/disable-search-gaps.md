@@ -14,7 +14,7 @@ The first search also protects a file that is removed while the command runs, un
 
 **Cost.** Two searches instead of one, and a cut before each, also with an empty backlog.
 
-**Still open.** On full nodes under writes, the command needs `--skip-check`; 0.3.0 succeeded there, without a search. If only the second search fails, the suspension stays.
+**Still open,** until [two](disable-fails-on-full-nodes.md) later [fixes](backup-with-the-queue-off.md). On full nodes under writes, the command needs `--skip-check`; 0.3.0 succeeded there, without a search. If only the second search fails, the suspension stays.
 The data is freed if the file gets a queued location after the search, or the command is that of 0.3.0. A restore into a new cluster does not notice that.
 
 **Tests.** `test_disable_finds_the_release_of_a_concurrent_rename_between_shards`, `test_disable_searches_the_backlog_of_old_nodes`, `test_disable_on_full_nodes.py`, and `InterruptedDisableLeavesNoDeliverableEntryOfAFile`.

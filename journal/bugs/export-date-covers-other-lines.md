@@ -10,7 +10,7 @@
 
 **Cost.** Once a cluster has forgotten a delivery, another cluster's export creates only the files whose `mtime_ns` is later, unless the import has `--accept-freed-data`. A copy or another cluster gets the digits by chance once in 500,000.
 
-**Still open.** No code was tried for these; each has an expected failure, except the fork.
+**Still open.** No code was tried for these; each had an expected failure, except the fork. The [first](copied-export-with-a-future-mtime.md) and the [second](standby-refuses-its-source.md) were fixed later.
 
 - A copied or piped line whose `mtime_ns` was in the future at the export counts once that time has passed. To trust no line of an undated export would refuse every `export | import` on a busy cluster.
 - `restore --path` into a new cluster inherits no time. It would have to store settings, and a later restore of the whole backup would then not enable the queue.

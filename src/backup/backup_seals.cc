@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "admin/concurrent_calls.h"
 #include "admin/output.h"
@@ -38,6 +39,39 @@ Status MigrateAndSeal(Session& session, Client& client, const std::vector<std::s
 }
 
 }  // namespace
+
+Status OmitExtendedTrees(Session& session, RecordSource& source, std::vector<std::string>& paths) {
+  std::map<std::string, uint64_t, std::less<>> entry_counts;
+  for (const std::string& path : paths) entry_counts[path] = 0;
+  while (true) {
+    RIDGEWAY_ASSIGN_OR_RETURN(record, source.ReadRecord());
+    if (!record) break;
+    for (std::string_view path = record->path; !IsRootPath(path);) {
+      path = GetParentPath(path);
+      if (const auto found = entry_counts.find(path); found != entry_counts.end()) ++found->second;
+    }
+  }
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.OpenLongPathClient());
+  std::set<std::string> extended_paths;
+  const auto count_entries = [&](AsyncClient& async_client, size_t index, StatusCallback done) {
+    async_client.GetDiskUsage(paths[index], [&, index, done = std::move(done)](const auto& usage) {
+      if (usage.ok() && usage->file_count + usage->directory_count > entry_counts[paths[index]])
+        extended_paths.insert(paths[index]);
+      // No other client can have added an entry below a path that is too long.
+      done(usage.code() == ErrorCode::kNameTooLong ? Status() : usage.status());
+    });
+  };
+  RIDGEWAY_RETURN_IF_ERROR(RunConcurrentCalls(*client, paths.size(), count_entries));
+  for (const std::string& path : extended_paths) {
+    if (const Result<Entry> entry = client->Lookup(path); entry.ok() && entry->GetSealId())
+      continue;
+    PrintMessage(
+        fmt::format("warning: {} is not sealed, because it has entries that the backup lacks",
+                    QuoteText(path)));
+  }
+  std::erase_if(paths, [&](const std::string& path) { return extended_paths.contains(path); });
+  return Status();
+}
 
 Status RestoreSeals(Session& session, const std::vector<std::string>& paths, bool is_complete) {
   if (paths.empty()) return Status();

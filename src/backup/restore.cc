@@ -177,8 +177,14 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
   };
   BackupSelection live_selection = scope.selection;
   live_selection.has_trash = IsTrashPath(scope.path);
-  RIDGEWAY_RETURN_IF_ERROR(import_scope(
-      {.path = scope.path, .destination = scope.destination, .selection = live_selection}));
+  const RestoreScope live_scope{
+      .path = scope.path, .destination = scope.destination, .selection = live_selection};
+  RIDGEWAY_RETURN_IF_ERROR(import_scope(live_scope));
+  // A step reads only a part of the backup, and needs a new cluster.
+  if (request.merge && request.step.kind == RestoreStep::Kind::kAll && !sealed_paths.empty()) {
+    RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, live_scope));
+    RIDGEWAY_RETURN_IF_ERROR(OmitExtendedTrees(session, *source, sealed_paths));
+  }
   const Status trash_status = trash.RestoreTrees(session, [&](std::set<std::string> ids) {
     return import_scope(
         {.trash_staging_path = scope.trash_staging_path, .selected_tree_ids = std::move(ids)});
@@ -288,6 +294,7 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
     RIDGEWAY_RETURN_IF_ERROR(RecordRestoreEvent(session, backup.path(), scope));
     if (is_whole_backup && step.is_first())
       RIDGEWAY_RETURN_IF_ERROR(RestoreClusterMetadata(session, metadata));
+    if (step.is_last()) RIDGEWAY_RETURN_IF_ERROR(guard.InheritDeliveries());
     if (completes_cluster) RIDGEWAY_RETURN_IF_ERROR(guard.RestoreSettings());
     TrashStaging trash(scope.trash_staging_path, source.GetStagedTrees(), source.skipped_trees());
     return AddContext("the restore is incomplete",

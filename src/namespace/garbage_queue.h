@@ -49,6 +49,8 @@ class GarbageQueue {
   // later writes, so new settings reset the verification.
   void Configure(const pb::GarbageSettings& settings);
 
+  void InheritDeliveries(const pb::InheritedDeliveries& deliveries);
+
   // Returns false if `reason` is too long, or if there are too many others.
   // `fence_id` requires `records_start`. See pb::GarbageRequest.
   // Its command may give a queued location to a file, so it resets the verification.
@@ -127,6 +129,10 @@ class GarbageQueue {
   std::vector<pb::GarbageQueueState::FreedBlock> freed_blocks_;
   std::optional<int64_t> unrecorded_release_time_us_;
 };
+
+// Idempotent and commutative. Ignores an `added` without a release time.
+void MergeInheritedDeliveries(const pb::InheritedDeliveries& added,
+                              pb::InheritedDeliveries& merged);
 
 // Returns those of `locations` that `excluded` lacks.
 std::vector<Location> SubtractLocations(std::span<const Location> locations,

@@ -76,13 +76,13 @@ Result<GuardKind> ChooseGarbageGuard(Session& session) {
     RIDGEWAY_RETURN_IF_ERROR(
         AddContext("the import needs every shard to check its locations", queues.status()));
   }
-  const bool may_free_data = GetNewestSettings(*queues).version() > 0 &&
-                             std::ranges::any_of(*queues, [](const pb::GarbageReply& queue) {
-                               return MayDeliverLocations(queue) ||
-                                      queue.header().deliverable_end() > 0 ||
-                                      queue.candidate_count() > 0 ||
-                                      queue.header().settings().inherited_release_time_us() != 0;
-                             });
+  const auto has_released_locations = [](const pb::GarbageReply& queue) {
+    return MayDeliverLocations(queue) || queue.header().deliverable_end() > 0 ||
+           queue.candidate_count() > 0;
+  };
+  const bool may_free_data = GetInheritedDeliveries(*queues).release_time_us() != 0 ||
+                             (GetNewestSettings(*queues).version() > 0 &&
+                              std::ranges::any_of(*queues, has_released_locations));
   if (!may_free_data && std::ranges::none_of(*queues, &pb::GarbageReply::may_have_shared_files))
     return GuardKind::kNone;
   if (!is_restricted) return GuardKind::kSuspension;

@@ -1,11 +1,13 @@
 """The current command imports no location that a node of the previous release has delivered."""
 
+import contextlib
 import subprocess
 
 import pytest
 import ridgeway
 
 from expected_failure import convert_setup_assertions
+from local_cluster import LocalCluster, reserve_ports
 from mixed_cluster import CURRENT, PREVIOUS, run_previous_cluster
 
 
@@ -123,3 +125,32 @@ def test_restore_gives_old_nodes_the_settings_of_a_queue_with_releases(tmp_path)
     with run_previous_cluster(tmp_path / "restored") as restored:
         restored.run("restore", tmp_path / "backup")
         assert restored.run_json("garbage", "status")["delay_s"] == 3600
+
+
+@contextlib.contextmanager
+def run_current_cluster(directory):
+    with reserve_ports() as base_port:
+        cluster = LocalCluster(directory, 1, base_port)
+        try:
+            cluster.start()
+            yield cluster
+        finally:
+            cluster.kill_all_nodes()
+
+
+@pytest.mark.upgrades_from("0.3.0")
+@pytest.mark.parametrize("release", [PREVIOUS, CURRENT], ids=["previous", "current"])
+def test_previous_release_restores_a_backup_of_a_current_cluster(tmp_path, release):
+    with (run_current_cluster(tmp_path / "source") as first,
+          run_current_cluster(tmp_path / "standby") as second):
+        first.run("garbage", "enable", "--delay", 3600)
+        first.run("create", "/file", "--location", "7:1")
+        first.run("rm", "/file")
+        first.run("backup", tmp_path / "first")
+        second.run("restore", tmp_path / "first")
+        second.run("garbage", "enable", "--delay", 7200)
+        subprocess.run([release.get_program_path("ridgeway"), "--config", second.config_path,
+                        "backup", tmp_path / "second"], check=True)
+    with run_previous_cluster(tmp_path / "restored") as restored:
+        restored.run_with(PREVIOUS, "restore", tmp_path / "second")
+        assert restored.run_json("garbage", "status")["delay_s"] == 7200

@@ -90,6 +90,8 @@ bool MayHaveForgottenDelivery(const pb::GarbagePositions& positions,
 pb::GarbagePositions MakeGarbagePositions(const GarbageReplies& queues) {
   pb::GarbagePositions positions;
   *positions.mutable_settings() = GetNewestSettings(queues);
+  positions.mutable_settings()->clear_unsearched_version();
+  positions.set_inherited_release_time_us(GetInheritedDeliveries(queues).release_time_us());
   for (const pb::GarbageReply& queue : queues) {
     if (queue.error() != 0) continue;
     (*positions.mutable_next_sequences())[queue.shard()] = queue.header().next_sequence();
@@ -158,7 +160,8 @@ Status CheckDeliveriesOfEarlierBacklog(Session& session, const pb::GarbagePositi
   }
   // The search of a later 'garbage disable' has removed the earlier entries of the backup's files.
   const bool may_have_unheld_entries =
-      !positions.settings().enabled() || GetUnsearchedVersion(settings) > backup_version;
+      !positions.is_backlog_searched() &&
+      (!positions.settings().enabled() || GetUnsearchedVersion(settings) > backup_version);
   std::erase_if(queues, [&](const pb::GarbageReply& queue) {
     return queue.header().deliverable_end() <=
            GetShardValue(positions.deliverable_ends(), queue.shard());

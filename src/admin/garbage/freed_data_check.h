@@ -26,7 +26,8 @@ using BackupWalker = std::function<Status(BackupFileVisitor visit)>;
 // that is removed with the queue off does not, so an entry from before the backup can free its
 // data. If that is possible in the backup's own cluster, this compares the delivered locations with
 // those of the backup, and fails with invalid_argument for a match. It also does for a
-// forgotten delivery, if the queue was off at the backup or was disabled without a search.
+// forgotten delivery, if the queue was off at the backup or was disabled without a search,
+// unless the backup has searched the backlog itself.
 Status CheckDeliveriesOfEarlierBacklog(Session& session, const pb::GarbagePositions& positions,
                                        const BackupWalker& walk_backup);
 

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/feature_version.h"
+#include "namespace/garbage_queue.h"
 #include "protocol/garbage_messages.h"
 #include "shard/recovery/suspension.h"
 
@@ -30,6 +31,10 @@ Result<GarbageReplies> SendOnce(Session& session, const pb::GarbageRequest& requ
   for (pb::GarbageReply& queue : replies) {
     // A leader of release 0.3.0 cannot tell. Shared files and fences both need feature version 6.
     if (!queue.has_may_have_shared_files()) queue.set_may_have_shared_files(queue.stores_fences());
+    if (queue.has_unsearched_version()) {
+      queue.mutable_header()->mutable_settings()->set_unsearched_version(
+          queue.unsearched_version());
+    }
   }
   return replies;
 }
@@ -181,15 +186,27 @@ pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies) {
   return newest;
 }
 
+pb::InheritedDeliveries GetInheritedDeliveries(const GarbageReplies& replies) {
+  pb::InheritedDeliveries deliveries;
+  for (const pb::GarbageReply& reply : replies)
+    MergeInheritedDeliveries(reply.header().inherited_deliveries(), deliveries);
+  return deliveries;
+}
+
+Status AddInheritedDeliveries(Session& session, const pb::InheritedDeliveries& deliveries) {
+  pb::GarbageRequest request;
+  *request.mutable_command()->mutable_inherit() = deliveries;
+  return SendUntilAnswered(session, request).status();
+}
+
 uint64_t GetUnsearchedVersion(const pb::GarbageSettings& settings) {
-  if (settings.tracked_version() == settings.version()) return settings.unsearched_version();
+  if (settings.has_unsearched_version()) return settings.unsearched_version();
   return settings.enabled() ? settings.version() - 1 : settings.version();
 }
 
 void RaiseSettingsVersion(pb::GarbageSettings& settings, uint64_t version) {
   settings.set_unsearched_version(GetUnsearchedVersion(settings));
   settings.set_version(version);
-  settings.set_tracked_version(version);
 }
 
 bool MayDeliverLocations(const pb::GarbageReply& queue) {

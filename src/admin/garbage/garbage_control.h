@@ -40,6 +40,12 @@ Result<pb::GarbageReply> ReadCandidatePage(Session& session, ShardId shard, uint
 
 pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies);
 
+// A shard that was added after the restore has none.
+pb::InheritedDeliveries GetInheritedDeliveries(const GarbageReplies& replies);
+
+// Requires a cluster without nodes of a release up to 0.3.0.
+Status AddInheritedDeliveries(Session& session, const pb::InheritedDeliveries& deliveries);
+
 // Returns an upper bound of pb::GarbageSettings::unsearched_version.
 uint64_t GetUnsearchedVersion(const pb::GarbageSettings& settings);
 

@@ -124,7 +124,7 @@ Status ConfigureQueues(Session& session, QueueChange change, std::optional<uint6
     settings.set_unsearched_version(settings.version());
   settings.set_enabled(change == QueueChange::kEnable);
   settings.set_delay_s(delay_s.value_or(settings.delay_s()));
-  if (MayHaveOldNodes(queues)) ClearFieldsUnknownToOldNodes(settings);
+  if (MayHaveOldNodes(queues)) settings.clear_unsearched_version();
   return StoreGarbageSettings(session, settings);
 }
 
@@ -182,12 +182,6 @@ bool MayHaveOldNodes(const GarbageReplies& queues) {
   return std::ranges::all_of(queues, [](const pb::GarbageReply& queue) {
     return queue.feature_version() < kVerifiedGarbageFeatureVersion;
   });
-}
-
-void ClearFieldsUnknownToOldNodes(pb::GarbageSettings& settings) {
-  settings.clear_inherited_release_time_us();
-  settings.clear_unsearched_version();
-  settings.clear_tracked_version();
 }
 
 Status StoreGarbageSettings(Session& session, const pb::GarbageSettings& settings) {

@@ -26,9 +26,8 @@ Status DisableGarbageQueues(Session& session, bool skips_search);
 // search, so the delay of the backlog restarts.
 Status EndForeignDisableSuspension(Session& session);
 
-// A node of a release up to 0.3.0 refuses settings with a field that it does not know.
+// A node of a release up to 0.3.0 refuses a command with a field that it does not know.
 bool MayHaveOldNodes(const GarbageReplies& queues);
-void ClearFieldsUnknownToOldNodes(pb::GarbageSettings& settings);
 
 // Calls ReplaceGarbageSettings. A cluster's first settings come with kStartSuspension, which stays,
 // with a warning, if a node is down.

@@ -24,11 +24,11 @@ int64_t GetFreedReleaseTimeUs(const pb::GarbagePositions& positions, int64_t now
   const int64_t due_time_us =
       now_us - static_cast<int64_t>(positions.settings().delay_s()) * 1'000'000;
   if (positions.settings().enabled() && due_time_us > positions.wall_time_us())
-    return std::max(positions.settings().inherited_release_time_us(), due_time_us);
+    return std::max(positions.inherited_release_time_us(), due_time_us);
   const bool has_queued_locations = std::ranges::any_of(
       positions.next_sequences(), [](const auto& item) { return item.second > 0; });
   return std::max(
-      positions.settings().inherited_release_time_us(),
+      positions.inherited_release_time_us(),
       has_queued_locations && positions.settings().version() > 0 ? positions.wall_time_us() : 0);
 }
 
@@ -57,22 +57,15 @@ std::optional<pb::GarbageSettings> RestoreGuard::GetRestoredSettings(
     if (is_newer && settings.version() == settings.inherited_version()) return backup_settings;
     return std::nullopt;
   }
-  const int64_t release_time_us =
-      may_have_old_nodes_ ? 0
-                          : std::max(settings.inherited_release_time_us(),
-                                     GetFreedReleaseTimeUs(metadata_.garbage(), start_time_us_));
-  if (!is_newer && release_time_us == settings.inherited_release_time_us()) return std::nullopt;
+  if (!is_newer) return std::nullopt;
   if (settings.version() == 0) {
     settings = backup_settings;
   } else {
     RaiseSettingsVersion(settings, std::max(settings.version(), backup_settings.version()) + 1);
   }
-  if (is_newer) {
-    settings.set_inherited_version(backup_settings.version());
-    settings.set_inherited_delay_s(backup_settings.delay_s());
-  }
-  settings.set_inherited_release_time_us(release_time_us);
-  if (may_have_old_nodes_) ClearFieldsUnknownToOldNodes(settings);
+  settings.set_inherited_version(backup_settings.version());
+  settings.set_inherited_delay_s(backup_settings.delay_s());
+  if (may_have_old_nodes_) settings.clear_unsearched_version();
   return settings;
 }
 
@@ -194,6 +187,17 @@ Status RestoreGuard::EndSuspension(bool expects_sharing, const LocationSelection
   if (sharing.ok() || searches_all) return {};
   return Status(ErrorCode::kExists,
                 "other files have locations of the files that this command has written");
+}
+
+Status RestoreGuard::InheritDeliveries() const {
+  const pb::GarbagePositions& positions = metadata_.garbage();
+  pb::InheritedDeliveries deliveries;
+  deliveries.set_release_time_us(GetFreedReleaseTimeUs(positions, start_time_us_));
+  if (is_same_cluster_ || may_have_old_nodes_ || deliveries.release_time_us() == 0) return {};
+  deliveries.set_cluster_id(metadata_.cluster_id());
+  deliveries.set_export_mtime_ns(positions.export_mtime_ns());
+  if (positions.settings().enabled()) deliveries.set_delay_s(positions.settings().delay_s());
+  return AddInheritedDeliveries(session_, deliveries);
 }
 
 Status RestoreGuard::RestoreSettings() const {

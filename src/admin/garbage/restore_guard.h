@@ -58,6 +58,9 @@ class RestoreGuard {
   Result<std::string> AcquireFence(std::string_view refused_fence);
   void RecordUnknownOutcome() { has_unknown_outcome_ = true; }
 
+  // Lets later imports know what the backup's cluster may have freed, if that is another one.
+  Status InheritDeliveries() const;
+
   // Gives a cluster whose queue no administrator has configured the settings of the backup.
   Status RestoreSettings() const;
 

@@ -5,6 +5,7 @@
 #include "admin/cut/cut_retry.h"
 #include "admin/cut/cut_walker.h"
 #include "admin/environment.h"
+#include "admin/garbage/backlog_search.h"
 #include "admin/garbage/freed_data_check.h"
 #include "admin/output.h"
 #include "admin/progress_bar.h"
@@ -24,6 +25,7 @@
 #include "cli/commands/commands.h"
 #include "protocol/frame.h"
 #include "shard/cut/scan_cuts.h"
+#include "transfer/export_mtime.h"
 
 namespace ridgeway {
 namespace {
@@ -79,6 +81,18 @@ Result<std::unique_ptr<ClusterCut>> BeginCutAfterPositions(Session& session, boo
                                                            pb::GarbagePositions& positions) {
   constexpr int kMaxAttemptCount = 10;
   RIDGEWAY_ASSIGN_OR_RETURN(first_queues, PollGarbageQueues(session));
+  if (NeedsBacklogSearch(first_queues)) {
+    Result<std::unique_ptr<ClusterCut>> cut =
+        skips_unavailable && std::ranges::any_of(first_queues, &pb::GarbageReply::error)
+            ? Status(ErrorCode::kUnavailable, "a shard does not report its garbage queue")
+            : BeginCutWithoutQueuedLocations(session, positions);
+    if (cut.ok()) return cut;
+    // Such a backup is better than none, and is right unless a location had two owners.
+    PrintMessage(fmt::format(
+        "warning: the garbage queue is off, and its backlog may free the data of a file of this "
+        "backup; run 'ridgeway admin check' before you remove files: {}",
+        cut.status().message()));
+  }
   positions = MakeGarbagePositions(first_queues);
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     RIDGEWAY_ASSIGN_OR_RETURN(cut, BeginBackupCut(session, skips_unavailable));
@@ -146,6 +160,9 @@ Result<std::unique_ptr<ClusterCut>> BeginBackup(Session& session, const BackupAr
   pb::GarbagePositions garbage_positions;
   RIDGEWAY_ASSIGN_OR_RETURN(
       cut, BeginCutAfterPositions(session, arguments.skips_unavailable, garbage_positions));
+  // Without the date, a restored cluster trusts no export of this one.
+  if (const auto clock = FetchExportClock(session); clock.ok() && clock->issue_time_ns)
+    garbage_positions.set_export_mtime_ns(clock->MakeExportMtimeNs(*clock->issue_time_ns));
   metadata = CollectClusterMetadata(security, *cut);
   *metadata.mutable_garbage() = std::move(garbage_positions);
   RIDGEWAY_RETURN_IF_ERROR(writer.AddMetadata(metadata));

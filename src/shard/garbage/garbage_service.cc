@@ -101,6 +101,8 @@ void GarbageService::RunCommand(const pb::GarbageRequest& request, raft::CallCal
   // No shard has a candidate below that version.
   if (command.has_sweep() && context_.state.feature_version < kAttributeFeatureVersion)
     return SendReply(DescribeQueue(), respond);
+  if (command.has_inherit() && context_.state.feature_version < kVerifiedGarbageFeatureVersion)
+    return SendReply(DescribeQueue(), respond);
   pb::ShardCommand entry;
   *entry.mutable_garbage() = command;
   if (request.has_stamp()) *entry.mutable_stamp() = request.stamp();
@@ -279,6 +281,10 @@ pb::GarbageReply GarbageService::DescribeQueue() const {
   pb::GarbageReply reply;
   *reply.mutable_header() = queue().header();
   reply.mutable_header()->clear_timestamps();
+  if (reply.header().settings().has_unsearched_version()) {
+    reply.set_unsearched_version(reply.header().settings().unsearched_version());
+    reply.mutable_header()->mutable_settings()->clear_unsearched_version();
+  }
   reply.set_has_unqueued_trees(name_space.store().HasReleasedGarbage());
   reply.set_candidate_count(name_space.store().candidate_queue().location_count());
   reply.set_next_candidate_sequence(name_space.store().candidate_queue().next_sequence());

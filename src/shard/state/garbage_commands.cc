@@ -149,6 +149,9 @@ CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& c
       break;
     case pb::GarbageCommand::kSweep:
       return ApplySweep(state, command.sweep());
+    case pb::GarbageCommand::kInherit:
+      queue.InheritDeliveries(command.inherit());
+      break;
     case pb::GarbageCommand::kAddTimestamp:
       queue.AddTimestamp(command.add_timestamp());
       break;

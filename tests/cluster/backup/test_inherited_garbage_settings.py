@@ -3,11 +3,11 @@
 import json
 import time
 
-import pytest
 import ridgeway
 
 from test_export_to_file import start_export
 from test_garbage import create_files, drain_garbage
+from test_removal_with_queue_off import queue_large_backlog
 
 
 def test_import_refuses_a_location_that_the_former_cluster_has_freed(create_cluster, tmp_path):
@@ -75,7 +75,6 @@ def test_import_refuses_a_location_that_was_freed_after_the_backup(create_cluste
     assert "may have been freed" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="--path inherits no settings")
 def test_import_refuses_a_freed_location_after_the_restore_of_a_path(create_cluster, tmp_path):
     source, restored = create_cluster(node_count=1), create_cluster(node_count=1)
     source.run("garbage", "enable", "--delay", 0)
@@ -83,4 +82,69 @@ def test_import_refuses_a_freed_location_after_the_restore_of_a_path(create_clus
     source.run("garbage", "enable", "--delay", 3600)
     source.run("backup", tmp_path / "backup")
     restored.run("restore", tmp_path / "backup", "--path", "/data")
-    restored.run("import", tmp_path / "export.jsonl", expected_status=1)
+    result = restored.run("import", tmp_path / "export.jsonl", expected_status=1)
+    assert "may have been freed" in result.stderr
+    assert not restored.run_json("garbage", "status")["enabled"]
+    restored.run("restore", tmp_path / "backup", "--merge")
+    assert restored.run_json("garbage", "status")["enabled"]
+
+
+def create_standby(create_cluster, tmp_path):
+    """Restores a backup of a new cluster, which then renames a file and exports it."""
+    source, standby = create_cluster(node_count=1), create_cluster(node_count=1)
+    source.run("garbage", "enable", "--delay", 3600)
+    with ridgeway.Client(source.config_path, timeout=60) as client:
+        create_files(client, "/data", [1, 2])
+        client.delete("/data/2")
+        source.run("backup", tmp_path / "backup")
+        standby.run("restore", tmp_path / "backup")
+        client.rename("/data/1", "/data/renamed")
+    with start_export(source, "/data", tmp_path / "export.jsonl") as process:
+        assert process.wait() == 0
+    return source, standby
+
+
+def test_standby_mirrors_a_new_export_of_its_source(create_cluster, tmp_path):
+    _, standby = create_standby(create_cluster, tmp_path)
+    standby.run("import", tmp_path / "export.jsonl", "--mirror", "/data")
+    assert list(standby.export_entries("/data")) == ["/data/renamed"]
+
+
+def test_standby_refuses_an_export_that_is_older_than_the_delay(create_cluster, tmp_path):
+    source, standby = create_standby(create_cluster, tmp_path)
+    source.run("garbage", "enable", "--delay", 1)
+    source.run("mkdir", "/empty")
+    source.run("backup", tmp_path / "later")
+    standby.run("restore", tmp_path / "later", "--path", "/empty", "--accept-freed-data")
+    with start_export(source, "/data", tmp_path / "export.jsonl") as process:
+        assert process.wait() == 0
+    time.sleep(1.1)
+    result = standby.run("import", tmp_path / "export.jsonl", "--mirror", "/data",
+                         expected_status=1)
+    assert "may have been freed" in result.stderr
+
+
+def test_standby_refuses_an_export_of_its_source_after_its_own_deliveries(create_cluster, tmp_path):
+    _, standby = create_standby(create_cluster, tmp_path)
+    standby.run("garbage", "enable", "--delay", 0)
+    with ridgeway.Client(standby.config_path, timeout=60) as client:
+        client.delete("/data/1")
+        queue_large_backlog(client)
+        assert 1 in drain_garbage(standby, client)
+    result = standby.run("import", tmp_path / "export.jsonl", expected_status=1)
+    assert "may have been freed" in result.stderr
+
+
+def test_standby_of_two_clusters_trusts_no_export(create_cluster, tmp_path):
+    source, standby = create_standby(create_cluster, tmp_path)
+    other = create_cluster(node_count=1)
+    other.run("garbage", "enable", "--delay", 3600)
+    other.run("mkdir", "/other")
+    other.run("create", "/deleted", "--location", "7:1")
+    other.run("rm", "/deleted")
+    other.run("backup", tmp_path / "other")
+    standby.run("restore", tmp_path / "other", "--path", "/other")
+    with start_export(source, "/data", tmp_path / "export.jsonl") as process:
+        assert process.wait() == 0
+    result = standby.run("import", tmp_path / "export.jsonl", expected_status=1)
+    assert "may have been freed" in result.stderr

@@ -194,7 +194,10 @@ def test_file_of_a_killed_restore_that_is_deleted_with_the_queue_off(create_clus
 def test_backup_with_a_file_of_a_killed_restore_is_refused_after_its_delivery(create_cluster,
                                                                               tmp_path):
     cluster, client, path = kill_restore_and_disable_queue(create_cluster, tmp_path / "backup")
+    # With the queue off, the backup would remove the file's location from the backlog.
+    cluster.run("garbage", "enable", "--skip-check")
     cluster.run("backup", tmp_path / "later_backup")
+    cluster.run("garbage", "disable", "--skip-check")
     (location,) = client.lookup(path).locations
     client.delete(path)
     (reason,) = list_suspensions(cluster)

@@ -1,6 +1,7 @@
 """A backup that verifies is restored, and no entry that differs from it counts as restored."""
 
 import asyncio
+import errno
 import signal
 
 import pytest
@@ -100,3 +101,21 @@ def test_resume_after_a_killed_restore_marks_its_copies(create_cluster, tmp_path
     (reason,) = cluster.run_json("garbage", "status")["suspensions"]
     cluster.run("garbage", "resume", reason, "--timeout", 60)
     assert {entry.is_shared for entry in client.list("/team/data")} == {True}
+
+
+def test_merge_seals_only_the_trees_without_further_entries(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        client.mkdir("/sealed/directory", parents=True)
+        client.create("/sealed/directory/file")
+        client.seal_tree("/sealed")
+        cluster.run("backup", tmp_path / "backup")
+        for path in ["/extended/other", "/partial/directory"]:
+            client.mkdir(path, parents=True)
+        arguments = ["restore", tmp_path / "backup", "--merge", "--path", "/sealed", "--to"]
+        assert "is not sealed" in cluster.run(*arguments, "/extended").stderr
+        assert "is not sealed" not in cluster.run(*arguments, "/partial").stderr
+        client.create("/extended/new")
+        with pytest.raises(OSError) as error:
+            client.create("/partial/new")
+        assert error.value.errno == errno.EROFS

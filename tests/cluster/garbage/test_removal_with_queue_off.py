@@ -6,6 +6,7 @@ import threading
 import pytest
 import ridgeway
 
+from expected_failure import convert_setup_assertions
 from test_garbage import create_files, drain_garbage
 
 REMEMBERED_DELIVERY_COUNT = 32_768
@@ -55,11 +56,35 @@ def test_restore_refuses_after_a_forgotten_delivery_of_an_earlier_entry(cluster,
     client.remove_tree("/later", permanent=True)
     cluster.run("garbage", "disable")
     create_files(client, "/reused", [2])
+    cluster.run("garbage", "enable", "--skip-check")
     cluster.run("backup", tmp_path / "backup")
+    cluster.run("garbage", "disable", "--skip-check")
     client.remove_tree("/reused", permanent=True)
     assert 2 in drain_garbage(cluster, client)
     result = cluster.run("restore", tmp_path / "backup", "--path", "/reused", expected_status=1)
     assert "has forgotten" in result.stderr
+
+
+@pytest.mark.parametrize("options", [[], ["--parts"]])
+def test_backup_with_the_queue_off_keeps_the_data_of_its_files(cluster, client, tmp_path, options):
+    queue_large_backlog(client)
+    cluster.run("garbage", "disable", "--skip-check")
+    create_files(client, "/reused", [2])
+    result = cluster.run("backup", tmp_path / "backup", *options)
+    assert "removed 2 locations" in result.stderr and "warning" not in result.stderr
+    client.remove_tree("/kept", permanent=True)
+    client.remove_tree("/reused", permanent=True)
+    assert drain_garbage(cluster, client) == list(range(33_000))  # Those of the large backlog.
+    cluster.run("restore", tmp_path / "backup", "--merge")  # Despite the forgotten deliveries.
+    assert {"/kept/1", "/reused/2"} <= cluster.export_entries().keys()
+
+
+def test_backup_warns_of_a_file_whose_location_a_collector_has_read(cluster, client, tmp_path):
+    assert client.read_garbage().locations == [(7, 2)]
+    cluster.run("garbage", "disable")
+    create_files(client, "/reused", [2])
+    assert "may free the data of a file" in cluster.run("backup", tmp_path / "backup").stderr
+    assert cluster.run_json("garbage", "status")["location_count"] == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the removal leaves no evidence")
@@ -100,6 +125,19 @@ def test_forgotten_delivery_matters_only_after_a_disable_without_a_search(
     result = cluster.run("restore", tmp_path / "backup", "--path", "/kept",
                          expected_status=expected_status)
     assert ("has forgotten" in result.stderr) == (expected_status == 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shard has forgotten deliveries")
+def test_restore_accepts_a_harmless_backup_after_a_disable_without_a_search(cluster, client,
+                                                                            tmp_path):
+    with convert_setup_assertions():
+        create_files(client, "/harmless", [10**6])
+        queue_large_backlog(client)
+        cluster.run("backup", tmp_path / "backup")
+        cluster.run("garbage", "disable", "--skip-check")
+        client.remove_tree("/harmless", permanent=True)
+        assert 10**6 not in drain_garbage(cluster, client, held_count=1)
+    cluster.run("restore", tmp_path / "backup", "--path", "/harmless")
 
 
 def test_disable_finds_the_release_of_a_concurrent_rename_between_shards(cluster, client):

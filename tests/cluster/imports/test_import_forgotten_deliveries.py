@@ -225,11 +225,10 @@ def test_appended_export_makes_no_earlier_line_current(cluster, tmp_path, has_ex
     assert "may have been freed" in cluster.run("import", export_path, expected_status=1).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy lacks the export's time")
 def test_import_refuses_a_copied_line_whose_mtime_was_in_the_future(cluster, tmp_path):
     copy_path = shutil.copyfile(tmp_path / "future.jsonl", tmp_path / "copy.jsonl")
     os.utime(copy_path, (time.time() + 2 * 86400,) * 2)  # As for a copy two days later.
-    cluster.run("import", copy_path, expected_status=1)
+    assert "may have been freed" in cluster.run("import", copy_path, expected_status=1).stderr
 
 
 def test_import_reads_the_queue_while_its_lines_are_unchanged(create_cluster, tmp_path):
