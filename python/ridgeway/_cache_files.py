@@ -255,7 +255,34 @@ def _pipe_file(cache: AbstractFileSystem, *arguments: Any, **options: Any) -> No
     type(list_layers(cache)[-1]).pipe_file(cache, *arguments, **options)
 
 
+def _forward_info(cache: AbstractFileSystem, path: str, **options: Any) -> dict[str, Any]:
+    """The inherited `info` lists the parent, which needs a grant for it, and follows no link."""
+    return cache.fs.info(cache._strip_protocol(path), **options)
+
+
+def _find_type(cache: AbstractFileSystem, path: str, **options: Any) -> str | None:
+    """Returns None only if `path` is missing. fsspec's inherited tests suppress all errors."""
+    try:
+        return cache.info(path, **options)["type"]
+    except OSError as error:
+        if error.errno not in MISSING_PATH_ERRNOS:
+            raise
+        return None
+
+
+def _adapt_path_tests() -> None:
+    methods: dict[str, Callable[..., Any]] = {
+        "info": _forward_info,
+        "exists": lambda cache, path, **options: _find_type(cache, path, **options) is not None,
+        "isdir": lambda cache, path: _find_type(cache, path) == "directory",
+        "isfile": lambda cache, path: _find_type(cache, path) == "file",
+    }
+    for name, method in methods.items():
+        setattr(CachingFileSystem, name, delegate_method(getattr(CachingFileSystem, name), method))
+
+
 def adapt_cache_files() -> None:
+    _adapt_path_tests()
     CachingFileSystem.open = _delegate_writes(CachingFileSystem.open, open_writer)
     for cache_type in (WholeFileCacheFileSystem, SimpleCacheFileSystem):
         cache_type._check_file = _adapt_check_file(cache_type._check_file)

@@ -1,12 +1,20 @@
-"""Guesses which `write` is the last one of a compressed file, which DuckDB never closes.
+"""Raises errors for two cases in which a DuckDB query would succeed with wrong results.
 
-Only that `write` can report a refused commit. DuckDB does not document these symbols, so a guess
-may only make the finalizer's commit happen earlier. If it is wrong, the next `write` raises.
+DuckDB never closes a compressed file, so only its last `write` can report a refused commit. And it
+takes the size of an open file from the path, which may have another version by then.
+
+DuckDB does not document these symbols. So a guess may only make a call raise, or the finalizer's
+commit happen earlier, after which the next `write` raises. Without the symbols, nothing changes.
 """
 
 from __future__ import annotations
 
+import errno
 import sys
+import threading
+import weakref
+
+from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ridgeway._call_stack import read_native_symbols
 
@@ -19,6 +27,8 @@ _ZSTD_CLOSE_SYMBOL = b"6duckdb17ZstdStreamWrapper5Close"
 
 _GZIP_TRAILER_BYTES = 8
 _ZSTD_OUTPUT_BUFFER_BYTES = 128 << 10  # The end of a frame continues only after a full buffer.
+
+_thread_state = threading.local()
 
 
 def is_called_by_duckdb() -> bool:
@@ -34,3 +44,19 @@ def is_last_compressed_write(byte_count: int) -> bool:
     is_gzip_trailer = (byte_count == _GZIP_TRAILER_BYTES and _GZIP_CLOSE_SYMBOL in symbols
                        and _GZIP_FLUSH_SYMBOL not in symbols)
     return _CSV_CLOSE_SYMBOL in symbols and (is_gzip_trailer or _ZSTD_CLOSE_SYMBOL in symbols)
+
+
+def record_reader(reader: AbstractBufferedFile) -> None:
+    """Remembers the last file that this thread has opened, for one call of check_reader_size."""
+    _thread_state.reader = weakref.ref(reader)
+
+
+def check_reader_size(file_system: AbstractFileSystem, path: str, size: int) -> None:
+    """Raises if DuckDB would take `size` for that of another version, and might read a prefix."""
+    reference = vars(_thread_state).pop("reader", None)
+    reader = reference() if reference is not None else None
+    if (reader is not None and reader.size != size and not reader.closed
+            and reader.fs is file_system and reader.path == file_system._strip_protocol(path)
+            and is_called_by_duckdb()):
+        raise OSError(errno.ESTALE, f"the file's size has changed from {reader.size} to {size} "
+                      "bytes since DuckDB opened it; repeat the query", path)

@@ -27,9 +27,11 @@ from ridgeway._arrow_copy import adapt_arrow_copy
 from ridgeway._cache_files import adapt_cache_files, download_cached_copy
 from ridgeway._call_stack import find_wrapper_exception, is_called_by_cache_download
 from ridgeway._contents import Contents, FileReader
+from ridgeway._duckdb_files import check_reader_size, record_reader
 from ridgeway._errors import is_refusal
 from ridgeway._links import (MISSING_PATH_ERRNOS, UNREADABLE_TARGET_ERRNOS, LinkFollower,
                              create_missing_path_error)
+from ridgeway._mappers import adapt_mappers
 from ridgeway._native import check_write
 from ridgeway._native import describe_entry as _describe_entry
 from ridgeway._native import describe_listing
@@ -317,6 +319,11 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
     def modified(self, path: str) -> datetime.datetime:
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)
 
+    def size(self, path: str) -> int:
+        size = self.info(path)["size"]
+        check_reader_size(self, path, size)
+        return size
+
     def sizes(self, paths: Iterable[str]) -> list[int]:
         """Looks up all `paths` in one batch."""
         # _strip_protocol takes longer than a lookup, and does not change a plain absolute path.
@@ -340,6 +347,8 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             items = describe_listing(prefix, list(self._follower.list(path)), bool(detail))
         except NotADirectoryError:
             item = self.info(path)
+            if item["type"] == "directory":  # It has replaced the one that was being listed.
+                raise
             return [item if detail else item["name"]]
         if detail:
             self._add_target_sizes(items)
@@ -517,7 +526,9 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         """blockcache calls this directly, with `autocommit` in a transaction too."""
         if mode == "rb":
             stored = self._get_contents(path)
-            return FileReader(self, path, stored, _describe_entry(path, stored.entry), options)
+            reader = FileReader(self, path, stored, _describe_entry(path, stored.entry), options)
+            record_reader(reader)
+            return reader
         if exclusive:
             mode = "xb"
         store = self._check_writable(path)
@@ -723,6 +734,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
 fsspec.register_implementation("ridgeway", RidgewayFileSystem, clobber=True)
 adapt_wrapper_transactions()
 adapt_cache_files()
+adapt_mappers()
 adapt_open_file()
 adapt_tar_file()
 adapt_arrow_copy()

@@ -129,3 +129,25 @@ def test_stored_contents_equal_the_model(file_system, directory, tmp_path, chain
         if chain != "blockcache" and not sequence.startswith(("mv", "rm")):
             assert read_contents(cache, path, compression) == model.contents, path
     assert not list((tmp_path / "cache").rglob("staging-*")), "a staging file was left behind"
+
+
+@pytest.mark.parametrize("chain", [
+    "simplecache", "filecache", "blockcache", "dir::filecache",
+    pytest.param("filecache::simplecache", marks=pytest.mark.skipif(
+        fsspec.__version__ < "2023", reason="this fsspec forwards no method through two caches"))])
+def test_path_tests_of_a_cache_raise_for_a_missing_grant(cluster, file_system, directory, tmp_path,
+                                                         chain):
+    file_system.pipe({f"{directory}/granted/file": b"data", f"{directory}/other/file": b"data"})
+    file_system.symlink("file", f"{directory}/granted/link")
+    config_path = cluster.issue_config(tmp_path, "reader", "--read", f"{directory}/granted")
+    restricted = type(file_system)(config_path, object_store=tmp_path / "objects")
+    cache = create_chain(chain, restricted, tmp_path)
+    prefix = directory[1:] if chain.startswith("dir") else directory
+    tests = (cache.exists, cache.isfile, cache.isdir)
+    for name, expected in [("", [True, False, True]), ("/file", [True, True, False]),
+                           ("/link", [True, True, False]), ("/missing", [False, False, False]),
+                           ("/file/child", [False, False, False])]:
+        assert [test(f"{prefix}/granted{name}") for test in tests] == expected, name
+    for test in tests:
+        with pytest.raises(PermissionError):
+            test(f"{prefix}/other/file")

@@ -1,5 +1,6 @@
 """DuckDB's COPY stores all of its files or raises, and its queries read whole files."""
 
+import contextlib
 from unittest import mock
 
 import pytest
@@ -66,6 +67,58 @@ def test_query_reads_the_former_file_beside_an_open_writer(connection, directory
     connection.execute(f"COPY (FROM '{url}' UNION ALL FROM '{url}') TO '{url}' "
                        "(USE_TMP_FILE false)")
     assert connection.sql(f"SELECT count(*) FROM '{url}'").fetchall() == [(2 * ROW_COUNT,)]
+
+
+@pytest.mark.parametrize("name", ["rows.csv", "rows.json"])
+def test_query_reads_no_prefix_of_a_replaced_file(connection, file_system, directory, name):
+    url = f"ridgeway://{directory}/{name}"
+    connection.execute(f"COPY (FROM range(1000, 1010)) TO '{url}'")
+    shorter_contents = file_system.cat(url)
+    connection.execute(f"COPY (FROM range(1000, 1030)) TO '{url}'")
+    get_size = file_system.size
+
+    def replace_and_get_size(path):
+        file_system.pipe(path, shorter_contents)
+        return get_size(path)
+
+    with (mock.patch.object(file_system, "size", replace_and_get_size),
+          pytest.raises(Exception, match="repeat the query")):
+        connection.sql(f"SELECT count(*) FROM '{url}'").fetchall()
+    assert connection.sql(f"SELECT count(*) FROM '{url}'").fetchall() == [(10,)]
+
+
+def test_other_callers_get_the_current_size_beside_an_open_reader(file_system, directory):
+    file_system.pipe(f"{directory}/rows", b"former")
+    with file_system.open(f"{directory}/rows"):
+        file_system.pipe(f"{directory}/rows", b"new")
+        assert file_system.size(f"{directory}/rows") == 3
+
+
+@pytest.mark.filterwarnings("ignore:.*was not closed")
+@pytest.mark.parametrize("name", ["rows.csv.gz", "rows.csv.zst"])
+def test_compressed_copy_without_the_symbols_stores_all_rows(connection, directory, name):
+    url = f"ridgeway://{directory}/{name}"
+    with mock.patch("ridgeway._duckdb_files.read_native_symbols", return_value=[]):
+        connection.execute(f"COPY ({ROWS}) TO '{url}'")
+        assert connection.sql(f"SELECT count(*) FROM '{url}'").fetchall() == [(ROW_COUNT,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finalizer cannot raise")
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.filterwarnings("ignore:.*was not closed")
+def test_compressed_copy_without_the_symbols_reports_a_refused_commit(connection, file_system,
+                                                                      directory):
+    create = file_system.client.create
+
+    def fill_quota_and_create(*arguments, **keywords):
+        file_system.client.set_quota(directory, bytes=0)
+        return create(*arguments, **keywords)
+
+    with (mock.patch("ridgeway._duckdb_files.read_native_symbols", return_value=[]),
+          mock.patch.object(file_system.client, "create", fill_quota_and_create),
+          contextlib.suppress(duckdb.Error)):
+        connection.execute(f"COPY ({ROWS}) TO 'ridgeway://{directory}/rows.csv.gz'")
+        assert file_system.exists(f"{directory}/rows.csv.gz")
 
 
 @pytest.mark.filterwarnings("ignore:.*was not closed")

@@ -1,11 +1,13 @@
 """Symbolic links and the layouts of entries in the fsspec file system."""
 
 import errno
+from unittest import mock
 
 import fsspec
 import pytest
 
 import ridgeway.fsspec
+from ridgeway._links import LinkFollower
 from ridgeway.object_store import FsspecObjectStore
 
 CONTENTS = bytes(range(23))
@@ -85,3 +87,21 @@ def test_info_has_the_attributes(file_system, directory):
             "islink": True}.items() <= file_system.info(f"{directory}/link").items()
     file_system.rm(f"{directory}/file")
     assert file_system.lexists(f"{directory}/link") and not file_system.exists(f"{directory}/link")
+
+
+def test_listing_fails_if_a_link_replaces_its_directory(file_system, directory):
+    client, path = file_system.client, f"{directory}/listed"
+    client.mkdir(path)
+    for name in ("a", "b"):
+        client.create(f"{path}/{name}")
+    list_entries = LinkFollower.list
+
+    def replace_after_first_entry(follower, listed_path):
+        yield next(list_entries(follower, listed_path))
+        client.rename(path, f"{path}-v1")
+        client.create_symlink(path, "listed-v1")
+        yield from client.list(path)  # As the request for the next page.
+
+    with (mock.patch.object(LinkFollower, "list", replace_after_first_entry),
+          pytest.raises(NotADirectoryError)):
+        file_system.ls(path)

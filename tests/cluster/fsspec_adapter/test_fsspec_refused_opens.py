@@ -64,3 +64,24 @@ def test_quota_of_another_partition(file_system, directory):
 def test_path_that_is_no_file(file_system, directory, path):
     assert [get_open_errno(file_system, name) for name in (directory, f"{path}/below", "/")] == [
         errno.EISDIR, errno.ENOTDIR, errno.EISDIR]
+
+
+def test_mapper_reports_a_refused_removal(file_system, directory):
+    mapper = file_system.get_mapper(f"{directory}/keys")
+    mapper.clear()  # Its root is missing.
+    mapper.update({"a": b"1", "group/b": b"2"})
+    for key in ("missing", "a/child", "group"):
+        with pytest.raises(KeyError):
+            del mapper[key]
+    file_system.client.seal_tree(directory)
+    try:
+        for remove in (mapper.clear, lambda: mapper.pop("a")):
+            with pytest.raises(OSError) as caught:
+                remove()
+            assert caught.value.errno == errno.EROFS
+    finally:
+        file_system.client.unseal_tree(directory)
+    del mapper["a"]
+    assert list(mapper) == ["group/b"]
+    mapper.clear()
+    assert (list(mapper), file_system.isdir(mapper.root)) == ([], True)
