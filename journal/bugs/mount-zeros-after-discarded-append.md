@@ -19,6 +19,29 @@
 
 **Wrong guess:** that Linux asks for the size before each append. It does not, so the wrong size also outlives sequential calls, and the last but one variant gave `test_random_calls_under_faults` a spurious `EIO`.
 
-**Still open.** The mount cannot see a `write` before its first request, so a read in that window can still get zeros. A private view that keeps the refused bytes would be exact, but open readers would never return to the published ones.
+## The remaining zeros
 
-**Tests.** `ReadIsNotShortWhileAnAppendKeepsTheSizeOfDiscardedBytes`.
+The mount logged each request with its time, and a reader logged each read with zeros. Two or three processes appended beside it.
+
+| Sequence in the trace | Cause | Fix |
+| --- | --- | --- |
+| The reply to an append, attributes 0.04 ms later, a short read | The `write` had not returned, so the kernel ignored the size. The page with zeros then served up to 35 reads | Attributes correct the size only if the appender's thread has made another request before |
+| An invalidation, a write, a read before the draft has its bytes | The invalidation dropped the page that the writer had filled, and the read replaced it. It served 126 reads | The write invalidates its range if it overlaps an invalidation and a read of that range |
+| A discard, and a short read before its invalidation ends | Each invalidation makes the kernel ignore the size of the reads in progress | **Open** |
+| A read of 5 to 17 ms whose length is a size from before the discard | Probably the reader was preempted, and the kernel zeroed the page's end for the new size | **Open.** The mount gets no request |
+| Attributes with the smaller size, a read, a write; then 118 reads with zeros | Probably the kernel's truncation of its cache ran after the writer's copy | The first write after a discard invalidates its range |
+
+The first guess, from reading, was the window between the kernel's choice of an offset and the first request of the `write`. The request for `security.capability` now starts an append, and within 0.1 s of a discard or a correction revokes that.
+By itself that changed little: 5 reads with zeros in six runs of 12 s, against 8.
+
+With all of this, 15 runs of 15 s with two appenders gave 4 reads with zeros among 3.5M, against 29 among 9.3M before, in concurrent runs. `EIO` stayed at about 130 for each run.
+The cost is in that load of continuous refusals: a third fewer appends and 60% fewer reads. The first write after a discard can take 50 ms more.
+
+**A spurious `EIO`.** `test_concurrent_calls_on_two_mounts_lose_no_object` failed once with `EIO` from a `pread` that followed such an append. The kernel ignores a failed read-ahead and asks again, but both requests came within the 0.1 s.
+The failure is now delayed until that time has passed, so the second request succeeds. The first version gave new zeros, because the locked page stopped the appenders, which then resumed together with the second request. So a `write` or an invalidation ends the delay.
+To serve the delayed read itself would be wrong: the kernel ignores its size if the read was sent before the append had ended. A read that is no read-ahead thus still gets `EIO`, as after an append that has left a partial page in the cache.
+
+**Still open.** The third row also applies to the discard of a killed overwrite, where a model as tester got zeros in 30 of 47,000 reads. To serve those reads from the discarded draft needs another invalidation, with the same effect.
+To fail them would give `EIO` or `SIGBUS` to readers of each discarded file, most of which get the right bytes now. Both were rejected by reading. A private view that keeps the refused bytes would be exact, but open readers would never return to the published ones.
+
+**Tests.** `ReadIsNotShortWhileAnAppendKeepsTheSizeOfDiscardedBytes`, `ReadIsNotShortBeforeTheFirstRequestOfAnAppendThatFollowsADiscard`, `AttributesCorrectTheSizeOnlyAfterTheAppendHasReturned`, `WriteInvalidatesAPageThatWasReadAgainDuringIt`, `test_read_succeeds_after_an_append_that_follows_a_refused_one`.

@@ -24,3 +24,7 @@ below a missing store emptied the file: the shell's `close` published the trunca
 **Cost.** The first write to a new store fails if it goes to a file with imported locations, until `.staging` is created. The error says so.
 
 **Tests.** `test_empty_mount_point_without_a_line_in_fstab_takes_no_overwrite`, `test_empty_mount_point_takes_no_overwrite`, and `test_mount_point_that_has_become_empty_takes_no_new_file` of both clients.
+
+## A store's path with a link
+
+A model as tester found that the mount compared its store with `/etc/fstab` as text, so a link or `..` in the path hid the line. It now resolves both paths, as fsspec does. `test_store_below_an_unmounted_file_system_takes_no_write` has both cases.

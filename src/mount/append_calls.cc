@@ -25,16 +25,32 @@ constexpr Duration kMinIdleTime = 3ms;
 // All threads of other PID namespaces have the id 0, but the kernel serializes one node's writes.
 void FileSystem::BeginWriteCall(NodeId id, ThreadId thread) {
   has_write_call_starts_ = true;
-  const OpenFile* const file = nodes_.Get(id)->file.get();
-  if (file && file->partial_append && file->partial_append->call->thread == thread) {
+  OpenFile* const file = nodes_.Get(id)->file.get();
+  if (!file) return;
+  file->has_recent_invalidation = pending_invalidations_.contains(id);
+  file->reloaded_range.reset();
+  if (file->partial_append && file->partial_append->call->thread == thread) {
     file->partial_append->call->has_ended = true;
+  }
+  const auto can_append = [](const Handle* writer) {
+    return writer->mode.is_append && writer->error.ok();
+  };
+  if (std::ranges::none_of(file->writers, can_append)) return;
+  const TimePoint now = loop_.Now();
+  file->write_started_at = now;
+  // The kernel has already chosen the offset, possibly before it took the last reply's size.
+  if (file->size_corrected_at && now - *file->size_corrected_at < kMaxSizeCorrectionDelay) {
+    file->size_exceeded_at = now;
   }
 }
 
 void FileSystem::EndAppendCall(ThreadId thread) {
   const auto removed = append_calls_.extract(thread);
   if (!removed) return;
-  if (const std::shared_ptr<AppendCall> call = removed.mapped().lock()) call->has_ended = true;
+  if (const std::shared_ptr<AppendCall> call = removed.mapped().lock()) {
+    call->has_ended = true;
+    call->returned_at = loop_.Now();
+  }
 }
 
 std::shared_ptr<AppendCall> FileSystem::JoinAppendCall(const Handle& handle,
@@ -98,8 +114,24 @@ Async<Status> FileSystem::DetectAppendEnd(NodePointer node, ThreadId thread, con
 Async<Status> FileSystem::DrainAppends(NodePointer node) {
   const TimePoint started_at = loop_.Now();
   while (node->file && node->file->size_exceeded_at && loop_.Now() - started_at < kMaxDrainTime &&
-         (node->file->pending_append_count > 0 ||
+         (node->file->IsAppending(loop_.Now()) ||
           loop_.Now() - *node->file->size_exceeded_at < kMinIdleTime)) {
+    co_await AwaitCallback<bool>(
+        [&](auto done) { loop_.StartTimer(kPollInterval, [done] { done(true); }); });
+  }
+  co_return Status();
+}
+
+// The kernel ignores a failed read-ahead, and asks for the page again. Once no append has been seen
+// for kMaxSizeCorrectionDelay, that request gets a short reply, which corrects the size. A `write`
+// or an invalidation ends the delay, because appenders may be waiting for the read's locked pages.
+Async<Status> FileSystem::DelayReadFailure(NodePointer node) {
+  const OpenFile& file = *node->file;
+  const TimePoint exceeded_at = *file.size_exceeded_at;
+  const TimePoint started_at = loop_.Now();
+  while (file.size_exceeded_at == exceeded_at && !file.IsAppending(loop_.Now()) &&
+         loop_.Now() - exceeded_at < kMaxSizeCorrectionDelay &&
+         (loop_.Now() - started_at < kMinIdleTime || !pending_invalidations_.contains(node->id))) {
     co_await AwaitCallback<bool>(
         [&](auto done) { loop_.StartTimer(kPollInterval, [done] { done(true); }); });
   }

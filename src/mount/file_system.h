@@ -144,9 +144,11 @@ class FileSystem {
   // Each handle needs one Release. For O_TRUNC, the thread's next call is ChangeMetadata with the
   // size 0 and without a handle.
   Async<Result<HandleId>> Open(NodeId id, OpenMode mode, ThreadId thread = 0);
-  // On success, it has called `deliver` once, on a worker thread.
+  // On success, it has called `deliver` once, on a worker thread. `is_within_kernel_size` means
+  // that the kernel sends this request only for an `offset` below its own size of the file.
   Async<Status> Read(HandleId handle_id, uint64_t offset, size_t byte_count,
-                     std::function<void(std::string_view)> deliver);
+                     std::function<void(std::string_view)> deliver,
+                     bool is_within_kernel_size = false);
   // A failure changes nothing, except that it discards an overwrite.
   Async<Status> Write(HandleId handle_id, WriteRequest request);
   // Optional. The first precedes the requests of each `write`, and the second any other request
@@ -247,6 +249,7 @@ class FileSystem {
   // versions.cc. The Adopt methods, Revalidate and DiscardDraft require the node's lock.
   std::shared_ptr<Contents> CreateContents(const Entry& entry) const;
   void ReplaceDraft(OpenFile& file, Draft draft);
+  void DropUntruncatedDraft(OpenFile& file);
   bool AdoptUncertainUpdate(Node& node, const Entry& entry);
   bool AdoptEntry(Node& node, const Entry& entry);
   void AdoptOtherVersion(Node& node, const Entry& entry);
@@ -258,7 +261,7 @@ class FileSystem {
   Async<bool> WaitForInvalidations(NodeId id);  // Requires that the caller holds no lock.
 
   // reads_and_writes.cc. ReloadDraft and the last three require the node's lock.
-  Async<Status> ReadDraft(const OpenFile& file, uint64_t offset, size_t byte_count,
+  Async<Status> ReadDraft(Draft snapshot, uint64_t offset, size_t byte_count,
                           const std::function<void(std::string_view)>& deliver);
   Async<Status> ReloadDraft(NodePointer node, bool is_append);
   Async<Status> WriteAndInvalidate(Handle& handle, const WriteRequest& request,
@@ -275,6 +278,7 @@ class FileSystem {
   // Requires that the caller holds no lock. `caller` may be null.
   Async<Status> DetectAppendEnd(NodePointer node, ThreadId thread, const Handle* caller);
   Async<Status> DrainAppends(NodePointer node);
+  Async<Status> DelayReadFailure(NodePointer node);
 
   // publication.cc. All require the node's lock.
   Async<Status> Publish(NodePointer node,

@@ -143,7 +143,8 @@ Async<Result<NodeInfo>> FileSystem::GetMetadata(NodeId id) {
     co_await lock;
     RIDGEWAY_CO_RETURN_IF_ERROR((co_await Revalidate(node)).status());
   }
-  if (node->file && !node->file->ConfirmSizeCorrection()) std::ignore = co_await DrainAppends(node);
+  if (node->file && !node->file->ConfirmSizeCorrection(loop_.Now(), loop_.Now()))
+    std::ignore = co_await DrainAppends(node);
   if (node->file) node->file->has_reported_mtime = true;
   co_return Describe(*node);
 }
@@ -250,7 +251,7 @@ NodeInfo FileSystem::Register(const NodePointer& parent, std::string_view name, 
                               TimePoint requested_at) {
   const NodePointer node = nodes_.Register(parent, name, std::move(entry));
   node->refreshed_at = std::max(node->refreshed_at, requested_at);
-  if (node->file) node->file->ConfirmSizeCorrection();
+  if (node->file) node->file->ConfirmSizeCorrection(requested_at, loop_.Now());
   if (node->file) node->file->has_reported_mtime = true;  // The kernel answers `fstat` from this.
   return Describe(*node);
 }

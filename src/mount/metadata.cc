@@ -27,6 +27,8 @@ void MergeAttributes(const Attributes& changes, Attributes& attributes) {
 
 Async<Result<NodeInfo>> FileSystem::ChangeMetadata(NodeId id, MetadataChange change) {
   const NodePointer node = nodes_.Get(id);
+  // A truncation and a change of the owner start with the same request as a `write`.
+  if (node->file) node->file->write_started_at.reset();
   NodeLock lock(loop_, node);
   co_await lock;
   if (change.size && !change.attributes.empty()) {
@@ -43,8 +45,11 @@ Async<Result<NodeInfo>> FileSystem::ChangeMetadata(NodeId id, MetadataChange cha
     if (change.uses_current_time) change.mtime_ns.reset();
   }
   // The time of unpublished changes is published with them. Refused ones may never be.
+  // The current time is also stored at once, since the holder of a lock file may keep it open.
   const bool defers_time = change.mtime_ns && node->file && node->file->is_dirty;
-  const bool stores_time = change.mtime_ns && (!defers_time || node->file->is_refused);
+  const bool stores_time =
+      change.mtime_ns && (!defers_time || node->file->is_refused ||
+                          (change.uses_current_time && !node->file->overwrite));
   if (!change.attributes.empty() || stores_time) {
     const UpdateBuilder build_update = [&](const Attributes&, UpdateOptions& update) {
       update.attributes = change.attributes;
@@ -176,12 +181,17 @@ Async<Status> FileSystem::UpdateMetadata(NodePointer node, const UpdateBuilder& 
   if (!node->parent && IsRootPath(options_.root_path)) {
     co_return Status(ErrorCode::kPermissionDenied, "the namespace's root has no attributes");
   }
-  if (node->is_unlinked && node->file) {
+  // A call that has found the file just before this mount removed it precedes that removal. The
+  // kernel would repeat the call only once.
+  const bool precedes_removal =
+      !node->entry.is_directory() &&
+      (options_.file_ttl == 0s || loop_.Now() - node->refreshed_at < kLookupLifetime);
+  if (node->is_unlinked && (node->file || precedes_removal)) {
     Attributes attributes = GetAttributes(node->id);
     UpdateOptions update;
     RIDGEWAY_CO_RETURN_IF_ERROR(build_update(attributes, update));
     MergeAttributes(update.attributes, attributes);
-    node->file->own_attributes = std::move(attributes);
+    if (node->file) node->file->own_attributes = std::move(attributes);
     node->entry.mtime_ns = update.mtime_ns.value_or(node->entry.mtime_ns);
     co_return Status();
   }

@@ -20,6 +20,10 @@ struct Node;
 // By how much a file's time may precede the change that other hosts see.
 inline constexpr Duration kMaxReportedTimeAge = 1s;
 
+// The kernel takes a smaller size only while no append is in progress. Until then, it would pad a
+// short read with zeros, and return those.
+inline constexpr Duration kMaxSizeCorrectionDelay = 100ms;
+
 using HandleId = uint64_t;  // Never reused.
 
 // Of the thread that makes a call. It is 0 for all threads outside the mount's PID namespace.
@@ -59,6 +63,7 @@ struct AppendCall {
   uint32_t request_count = 0;
   uint32_t reply_count = 0;
   TimePoint replied_at;
+  std::optional<TimePoint> returned_at;  // The time of its thread's next request.
 };
 
 // The bytes of a draft's last change, if that is an append.
@@ -67,6 +72,12 @@ struct PartialAppend {
   std::shared_ptr<AppendCall> call;
   uint64_t offset = 0;
   bool follows_changes = false;  // The draft has other unpublished changes.
+};
+
+// A draft as it was before a truncation.
+struct UntruncatedDraft {
+  Draft draft;
+  TimePoint truncated_at;
 };
 
 enum class ChangeKind : uint8_t {
@@ -97,9 +108,21 @@ struct OpenFile {
     return is_refused && std::ranges::none_of(writers, &Handle::has_changes);
   }
 
+  // True if the kernel may be inside a `write`, and so would ignore a smaller size.
+  bool IsAppending(TimePoint now) const {
+    return pending_append_count > 0 ||
+           (write_started_at && now - *write_started_at < kMaxSizeCorrectionDelay);
+  }
+
   // For a reply with attributes. Returns false if the kernel will keep a size that is too large.
-  bool ConfirmSizeCorrection() {
-    if (pending_append_count == 0) size_exceeded_at.reset();
+  // It ignores the reply unless the last `write` had returned at the request.
+  bool ConfirmSizeCorrection(TimePoint requested_at, TimePoint now) {
+    const bool has_returned =
+        !last_append || (last_append->returned_at && *last_append->returned_at <= requested_at);
+    if (size_exceeded_at && has_returned && !IsAppending(now)) {
+      size_exceeded_at.reset();
+      size_corrected_at = now;
+    }
     return !size_exceeded_at;
   }
 
@@ -123,14 +146,28 @@ struct OpenFile {
   bool has_reported_mtime = false;  // As by `fstat`.
   std::optional<Overwrite> overwrite;
   std::optional<PartialAppend> partial_append;
+  std::optional<UntruncatedDraft> untruncated;  // Only if the last change was a truncation.
 
   // Its changes were published after another client's. The draft is then a private view without
   // that client's bytes, is never committed itself, and takes only appends.
   bool has_diverged = false;
 
   uint32_t pending_append_count = 0;
+  std::shared_ptr<AppendCall> last_append;
+
+  // An invalidation has been in progress since the start of the last `write`, or its last request.
+  bool has_recent_invalidation = false;
+  // Covers the reads in that time, which may have replaced a page with the written bytes.
+  std::optional<std::pair<uint64_t, uint64_t>> reloaded_range;
+  // No write has had its right offset since a discard. The kernel truncates its pages after it has
+  // taken the smaller size, without a lock, and so can drop or clear the bytes of the first one.
+  bool may_truncate_pages = false;
+
   // The last time at which an append was in progress while the kernel's size exceeded the draft's.
   std::optional<TimePoint> size_exceeded_at;
+  // The last discard, or reply with the smaller size. The next append's offset supersedes it.
+  std::optional<TimePoint> size_corrected_at;
+  std::optional<TimePoint> write_started_at;  // Of a `write` whose first request has not arrived.
 
   // These two are reset when no handle remains that could have a writable mapping.
   bool is_mapped = false;  // The kernel has sent pages of a shared mapping.

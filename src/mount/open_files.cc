@@ -254,6 +254,7 @@ void FileSystem::RemoveHandle(HandleId handle_id) {
   if (--node.file->handle_count > 0) return;
   RIDGEWAY_CHECK(!node.file->is_dirty || node.is_unlinked);
   nodes_.RemoveOpenNode(node);
+  DropUntruncatedDraft(*node.file);
   std::unique_ptr<OpenFile> file = std::move(node.file);
   if (file->has_diverged) {
     node.has_stale_size = true;

@@ -14,9 +14,8 @@ namespace {
 // invalidation. That page has no valid bytes.
 constexpr Duration kMaxInvalidationWait = 50ms;
 
-// The kernel takes a smaller size only while no append is in progress. Until then, it would pad a
-// short read with zeros, and return those.
-constexpr Duration kMaxSizeCorrectionDelay = 100ms;
+// A read that the kernel has sent before it took the size of a truncation arrives far sooner.
+constexpr Duration kMaxTruncationOverlap = 1s;
 
 constexpr uint64_t kBlockBytes = 4096;  // It divides the size of a page.
 
@@ -39,7 +38,8 @@ bool HasUnstoredBlock(const OpenFile& file, uint64_t offset, size_t byte_count) 
 }  // namespace
 
 Async<Status> FileSystem::Read(HandleId handle_id, uint64_t offset, size_t byte_count,
-                               std::function<void(std::string_view)> deliver) {
+                               std::function<void(std::string_view)> deliver,
+                               bool is_within_kernel_size) {
   const Handle& handle = handles_.at(handle_id);  // Once `deliver` has run, Release may destroy it.
   RIDGEWAY_CO_RETURN_IF_ERROR(handle.error);
   const NodePointer node = handle.node;
@@ -51,20 +51,39 @@ Async<Status> FileSystem::Read(HandleId handle_id, uint64_t offset, size_t byte_
   }
   if (const OpenFile& file = *node->file;
       file.size_exceeded_at && offset + byte_count > file.draft.size() &&
-      (file.pending_append_count > 0 ||
+      (file.IsAppending(loop_.Now()) ||
        loop_.Now() - *file.size_exceeded_at < kMaxSizeCorrectionDelay)) {
+    std::ignore = co_await DelayReadFailure(node);
     spdlog::warn("cannot read the end of {}, because the kernel has the size of discarded bytes",
                  QuoteText(calls_.GetPath(Target(node))));
     co_return Status(ErrorCode::kIoError);
   }
-  Status status = co_await ReadDraft(*node->file, offset, byte_count, deliver);
+  if (node->file->has_recent_invalidation) {
+    auto& range = node->file->reloaded_range;
+    if (!range) range.emplace(offset, offset);
+    range = {std::min(range->first, offset), std::max(range->second, offset + byte_count)};
+  }
+  if (OpenFile& file = *node->file; file.untruncated) {
+    if (loop_.Now() - file.untruncated->truncated_at >= kMaxTruncationOverlap) {
+      DropUntruncatedDraft(file);
+    } else if (is_within_kernel_size && offset >= file.draft.size()) {
+      // It overlaps the truncation. The reader would get the zeros that pad an empty reply.
+      const Status status =
+          co_await ReadDraft(file.untruncated->draft, offset, byte_count, deliver);
+      if (status.ok()) {
+        InvalidatePages(*node, offset);  // The truncation may have missed these pages.
+        co_return status;
+      }
+    }
+  }
+  Status status = co_await ReadDraft(node->file->draft, offset, byte_count, deliver);
   if (status.ok()) co_return status;
 
   // The read may have overlapped a truncation, or its objects may have been replaced.
   NodeLock lock(loop_, node);
   co_await lock;
   const Status reload_status = co_await ReloadDraft(node, /*is_append=*/false);
-  status = co_await ReadDraft(*node->file, offset, byte_count, deliver);
+  status = co_await ReadDraft(node->file->draft, offset, byte_count, deliver);
   if (status.ok()) co_return status;
   spdlog::warn("cannot read {}: {}", QuoteText(calls_.GetPath(Target(node))), status.message());
   co_return reload_status.ok() ? status : reload_status;
@@ -75,9 +94,12 @@ Async<Status> FileSystem::Write(HandleId handle_id, WriteRequest request) {
   const std::shared_ptr<AppendCall> call =
       request.is_append ? JoinAppendCall(handle, request) : nullptr;
   OpenFile& file = *handle.node->file;
+  if (!request.is_mapped) file.write_started_at.reset();
   if (call) {
     ++file.pending_append_count;
+    file.last_append = call;
     file.size_exceeded_at.reset();
+    file.size_corrected_at.reset();
     if (handle.node->has_stale_size && request.offset > file.draft.size()) {
       file.size_exceeded_at = loop_.Now();
     }
@@ -103,7 +125,15 @@ Async<Status> FileSystem::WriteAndInvalidate(Handle& handle, const WriteRequest&
     SetBlocksStored(file, request, offset.ok());
     co_return offset.status();
   }
-  if (offset.ok() && *offset == request.offset) co_return Status();
+  // A read may have replaced an invalidated page before the draft had these bytes.
+  const auto reloaded = std::exchange(file.reloaded_range, std::nullopt);
+  file.has_recent_invalidation = pending_invalidations_.contains(handle.node->id);
+  const bool has_stale_page = reloaded && reloaded->first < request.offset + request.data.size() &&
+                              request.offset < reloaded->second;
+  if (offset.ok() && *offset == request.offset && !std::exchange(file.may_truncate_pages, false) &&
+      !has_stale_page) {
+    co_return Status();
+  }
   // The kernel has already copied the bytes to its pages, at the offset of the request.
   const std::shared_ptr<Event> is_invalidated = InvalidatePages(
       *handle.node, offset.ok() ? std::min(*offset, request.offset) : request.offset);
@@ -160,9 +190,8 @@ Async<Result<uint64_t>> FileSystem::WriteDraft(Handle& handle, const WriteReques
   co_return offset;
 }
 
-Async<Status> FileSystem::ReadDraft(const OpenFile& file, uint64_t offset, size_t byte_count,
+Async<Status> FileSystem::ReadDraft(Draft snapshot, uint64_t offset, size_t byte_count,
                                     const std::function<void(std::string_view)>& deliver) {
-  Draft snapshot = file.draft;
   co_return co_await RunOnWorker([&] {
     Draft draft = std::move(snapshot);
     const uint64_t start = std::min(offset, draft.size());
@@ -205,6 +234,7 @@ Async<Status> FileSystem::ChangeDraft(Handle& handle, ChangeKind kind,
     const pid_t process_id = co_await RunOnWorker([&] { return host_.GetProcessId(*thread); });
     file.overwrite->is_killed_by_process[process_id] = false;
   }
+  DropUntruncatedDraft(file);
   Status status;
   for (bool is_reloaded = false;; is_reloaded = true) {
     Draft draft = file.draft;
@@ -235,8 +265,14 @@ Async<Status> FileSystem::ChangeDraft(Handle& handle, ChangeKind kind,
 Async<Status> FileSystem::Truncate(Handle& handle, uint64_t size, ChangeKind kind,
                                    ThreadId thread) {
   const DraftChange truncate = [&](Draft& draft) { return draft.Truncate(size); };
-  RIDGEWAY_CO_RETURN_IF_ERROR(co_await ChangeDraft(handle, kind, thread, truncate));
-  auto& indexes = handle.node->file->unstored_block_indexes;
+  OpenFile& file = *handle.node->file;
+  Draft former = file.draft;
+  const Status status = co_await ChangeDraft(handle, kind, thread, truncate);
+  const bool has_shrunk = status.ok() && size < former.size();
+  file.untruncated.emplace(std::move(former), loop_.Now());
+  if (!has_shrunk) DropUntruncatedDraft(file);
+  RIDGEWAY_CO_RETURN_IF_ERROR(status);
+  auto& indexes = file.unstored_block_indexes;
   indexes.erase(indexes.lower_bound((size + kBlockBytes - 1) / kBlockBytes), indexes.end());
   co_return Status();
 }

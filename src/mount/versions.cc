@@ -28,6 +28,12 @@ void FileSystem::ReplaceDraft(OpenFile& file, Draft draft) {
   host_.RunOnWorker([former = std::move(draft)] {}, nullptr);
 }
 
+void FileSystem::DropUntruncatedDraft(OpenFile& file) {
+  if (!file.untruncated) return;
+  host_.RunOnWorker([former = std::move(file.untruncated->draft)] {}, nullptr);
+  file.untruncated.reset();
+}
+
 // Makes `entry` that of the node if it results from an update of the node's current draft.
 bool FileSystem::AdoptUncertainUpdate(Node& node, const Entry& entry) {
   OpenFile& file = *node.file;
@@ -131,8 +137,11 @@ void FileSystem::DiscardDraft(Node& node, const Status& error) {
   // A log can be rotated without its last lines.
   const bool is_log = file.change_kind == ChangeKind::kAppends && file.published_size > 0;
   if (!is_log) file.rename_error = error;
-  if (file.pending_append_count > 0 && !node.lock_waiters.empty())
+  if (file.IsAppending(loop_.Now()) && (file.write_started_at || !node.lock_waiters.empty())) {
     file.size_exceeded_at = loop_.Now();
+  }
+  file.size_corrected_at = loop_.Now();
+  file.may_truncate_pages = true;
   if (file.has_diverged) {
     file.draft.DropTail(file.published_size);
   } else if (file.draft.is_detached()) {
@@ -140,6 +149,7 @@ void FileSystem::DiscardDraft(Node& node, const Status& error) {
   } else {
     ReplaceDraft(file, file.draft.GetOriginal());
   }
+  DropUntruncatedDraft(file);
   file.uncertain_updates.clear();
   file.unstored_block_indexes.clear();
   file.is_dirty = file.is_refused = false;
@@ -154,6 +164,7 @@ void FileSystem::DiscardDraft(Node& node, const Status& error) {
 std::shared_ptr<Event> FileSystem::InvalidatePages(const Node& node, uint64_t offset) {
   const auto is_done = std::make_shared<Event>(loop_);
   pending_invalidations_[node.id].push_back(is_done);
+  if (node.file) node.file->has_recent_invalidation = true;
   host_.InvalidateAttributes(node.id);
   host_.InvalidatePages(node.id, offset, [this, id = node.id, is_done] {
     const auto pending = pending_invalidations_.find(id);

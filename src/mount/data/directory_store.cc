@@ -42,15 +42,24 @@ std::string FormatPath(const std::string& path_template, const Location& locatio
                      fmt::arg("group", location.object % kGroupCount));
 }
 
+// Resolves the links and dots of the absolute `path`, as far as it exists.
+std::string ResolvePath(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path resolved = std::filesystem::weakly_canonical(path, error);
+  return error ? path : resolved.string();
+}
+
 // Fails if /etc/fstab puts `directory` on a file system that is not mounted.
 Status CheckMounted(const std::string& directory) {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(_PATH_MNTTAB, "re"), endmntent);
   mntent entry{};
   std::array<char, 1 << 14> buffer{};
+  const std::string resolved_directory = ResolvePath(directory);
   while (table && getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
-    const Result<std::string> mount_point = NormalizePath(entry.mnt_dir);
-    if (entry.mnt_dir[0] != '/' || !mount_point.ok() || IsRootPath(*mount_point) ||
-        !HasPathPrefix(directory, *mount_point)) {
+    if (entry.mnt_dir[0] != '/') continue;
+    const Result<std::string> mount_point = NormalizePath(ResolvePath(entry.mnt_dir));
+    if (!mount_point.ok() || IsRootPath(*mount_point) ||
+        !HasPathPrefix(resolved_directory, *mount_point)) {
       continue;
     }
     struct statx attributes {};

@@ -11,6 +11,9 @@ namespace {
 // That of Linux 5.17. Other kernels, such as gVisor, have lower ones. See CreateFile.
 constexpr unsigned kEarlyReplyMinorVersion = 36;
 
+// That of Linux 5.17. Older kernels fill pages of their cache beyond the end of a file too.
+constexpr unsigned kBoundedReadMinorVersion = 36;
+
 // The kernel's limit for one request is at least 32 pages, of which the first may be partial.
 constexpr size_t kMinFullRequestBytes = 31 << 12;
 
@@ -89,7 +92,11 @@ void Read(fuse_req_t request, fuse_ino_t, size_t byte_count, off_t offset, fuse_
   const auto deliver = [request](std::string_view data) {
     fuse_reply_buf(request, data.data(), data.size());
   };
-  Run(GetContext(request), GetFileSystem(request).Read(file->fh, offset, byte_count, deliver),
+  RequestContext& context = GetContext(request);
+  const bool is_within_kernel_size =
+      !(file->flags & O_DIRECT) && context.protocol_minor_version >= kBoundedReadMinorVersion;
+  Run(context,
+      context.file_system.Read(file->fh, offset, byte_count, deliver, is_within_kernel_size),
       [request](const Status& status) {
         if (!status.ok()) fuse_reply_err(request, ToErrorNumber(status));
       });

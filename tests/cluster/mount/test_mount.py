@@ -541,10 +541,12 @@ umount point
 
 
 @pytest.mark.skipif(not os.path.exists("/etc/fstab"), reason="needs /etc/fstab")
-@pytest.mark.parametrize("store", ["nfs", "nfs/objects", "nfs/{object}"])
+@pytest.mark.parametrize("store", ["nfs", "nfs/objects", "nfs/{object}", "link/objects",
+                                   "other/../nfs"])
 def test_store_below_an_unmounted_file_system_takes_no_write(cluster, directory, tmp_path, store):
     assert run_in_namespaces(cluster, tmp_path, f"""
-mkdir nfs point
+mkdir nfs other point
+ln -s nfs link
 echo "none $PWD/nfs/ tmpfs defaults 0 0" > fstab
 mount --bind fstab /etc/fstab
 ridgeway mount point --root {directory} --object-store {store}

@@ -19,6 +19,7 @@ from file_process import LIBC, FileProcess, map_file
 from local_cluster import wait_until
 from mounts import (append_bytes, client, create_mount, delete_objects, expect_errno, fill_store,
                     list_objects, mount, other_mount, refuse_commits, store_objects)
+from node_pause import pause_nodes
 
 __all__ = ["client", "create_mount", "mount", "other_mount"]  # Fixtures.
 
@@ -375,6 +376,23 @@ for address in addresses:
                "the publications")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel does not wait for it")
+def test_unmount_waits_for_the_publication_of_a_mapping(cluster, mount, other_mount):
+    (mount / "file").write_bytes(b"old")
+    with open(mount / "file", "r+b") as file:
+        address = map_file(file.fileno(), 3)
+    with pause_nodes(cluster):
+        ctypes.memmove(address, b"new", 3)
+        LIBC.munmap(address, 3)
+        command = subprocess.Popen(["fusermount3", "-u", mount.path])
+        with suppress(subprocess.TimeoutExpired):
+            command.wait(timeout=10)
+        has_succeeded = command.returncode == 0
+    command.wait(timeout=60)
+    wait_until(lambda: (other_mount / "file").read_bytes() == b"new", "the publication")
+    assert not has_succeeded
+
+
 def test_terminated_mount_stores_appends(mount, other_mount):
     file = open(mount / "log", "ab", 0)
     file.write(b"line")
@@ -468,6 +486,24 @@ def test_failed_ftruncate_of_a_set_user_id_file_changes_nothing(create_mount, cl
             capture_output=True, text=True)
     assert "Read-only file system" in result.stderr
     assert path.read_bytes() == b"contents"
+
+
+@pytest.mark.parametrize("changes_owner", [False, True])
+def test_read_succeeds_after_an_append_that_follows_a_refused_one(mount, client, directory,
+                                                                  changes_owner):
+    path = mount / "log"
+    path.write_bytes(b"first ")
+    with open(path, "rb", 0) as reader, open(path, "ab", 0) as appender:
+        refused = open(path, "ab", 0)
+        refused.write(b"refused " * 10)
+        with refuse_commits(client, directory), expect_errno(errno.EROFS):
+            refused.close()
+        appender.write(b"last")
+        # Only a read-ahead is repeated, and the append can leave a page that would prevent one.
+        os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        if changes_owner:
+            os.fchown(appender.fileno(), -1, os.getegid())
+        assert os.pread(reader.fileno(), 20, 0) == b"first last"
 
 
 def test_write_to_a_stored_file_creates_no_store(create_mount, mount, tmp_path):

@@ -341,6 +341,46 @@ def test_rename_advances_the_change_time(mount, other_mount):
     assert os.stat(other_mount / "model").st_ctime_ns > backup_time_ns
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`fstat` has reported that time")
+def test_close_after_fstat_advances_the_change_time(mount, other_mount):
+    for index in range(10):  # An attempt that takes over a second gets a new time.
+        with open(mount / str(index), "wb", 0) as file:
+            file.write(b"data")
+            os.fstat(file.fileno())
+            backup_time_ns = time.time_ns()
+        assert os.stat(other_mount / str(index)).st_ctime_ns > backup_time_ns
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recent file stores no change time")
+def test_replacement_by_a_recent_file_advances_the_change_time(mount, other_mount):
+    for _ in range(10):  # An attempt that takes over a second gets a new time.
+        (mount / "model").touch()
+        (mount / "candidate").touch()
+        backup_time_ns = time.time_ns()
+        os.rename(mount / "candidate", mount / "model")
+        assert os.stat(other_mount / "model").st_ctime_ns > backup_time_ns
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `close` and `fsync` publish")
+def test_other_host_reads_the_holder_of_an_open_lock_file(mount, other_mount):
+    """filelock's SoftFileLock breaks a lock whose file has been empty for 2 s."""
+    with open(mount / "lock", "xb", 0) as file:
+        file.write(b"holder")
+        time.sleep(2)
+        assert (other_mount / "lock").read_bytes() == b"holder"
+
+
+def test_current_time_of_a_file_with_unpublished_bytes_is_stored(mount, other_mount):
+    with open(mount / "lock", "xb", 0) as file:
+        file.write(b"holder")
+        former_time_ns = os.stat(other_mount / "lock").st_mtime_ns
+        os.utime(mount / "lock")
+        attributes = os.stat(other_mount / "lock")
+        assert (attributes.st_mtime_ns > former_time_ns, attributes.st_size) == (True, 0)
+    assert (other_mount / "lock").read_bytes() == b"holder"
+    assert os.stat(other_mount / "lock").st_mtime_ns >= attributes.st_mtime_ns
+
+
 @pytest.mark.xfail(strict=True, reason="the kernel answers from the mode alone")
 def test_access_reports_a_seal(mount, client, directory):
     client.mkdir(f"{directory}/sealed")

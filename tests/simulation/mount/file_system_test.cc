@@ -401,6 +401,116 @@ TEST(FileSystemTest, ReadIsNotShortWhileAnAppendKeepsTheSizeOfDiscardedBytes) {
   EXPECT_EQ(mount.ReadHandle(reader), "ab");
 }
 
+TEST(FileSystemTest, ReadIsNotShortBeforeTheFirstRequestOfAnAppendThatFollowsADiscard) {
+  Scenario scenario;
+  scenario.Create("/log");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store, Options(), 300ms);
+  const HandleId reader = mount.OpenFile("log", kReadOnly);
+  const HandleId first = mount.OpenFile("log", kAppendOnly);
+  const HandleId second = mount.OpenFile("log", kAppendOnly);
+  const NodeId id = mount.Find(kRootNodeId, "log");
+  ASSERT_TRUE(mount.Run(mount->Write(first, {0, "lost", true})).ok());
+  DropRequests(scenario, 1);
+  ASSERT_FALSE(mount.Run(mount->Close(first)).ok());
+  scenario.simulator().GetNetwork().SetFilter(nullptr);
+  mount->BeginWriteCall(id, 0);
+  // The kernel ignores the size of this reply.
+  ASSERT_TRUE(mount.Run(mount->Lookup(kRootNodeId, "log")).ok());
+  EXPECT_EQ(mount.Run(mount->Read(reader, 0, 4096, [](auto) {})).code(), ErrorCode::kIoError);
+  ASSERT_TRUE(mount.Run(mount->Write(second, {0, "a", true})).ok());
+  EXPECT_EQ(mount.ReadHandle(reader), "a");
+}
+
+TEST(FileSystemTest, AttributesCorrectTheSizeOnlyAfterTheAppendHasReturned) {
+  constexpr ThreadId kThread = 7;
+  Scenario scenario;
+  scenario.Create("/log");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store, Options(), 300ms);
+  const HandleId reader = mount.OpenFile("log", kReadOnly);
+  const HandleId first = mount.OpenFile("log", kAppendOnly);
+  const HandleId second = mount.OpenFile("log", kAppendOnly);
+  const NodeId id = mount.Find(kRootNodeId, "log");
+  ASSERT_TRUE(mount.Run(mount->Write(first, {0, "lost", true})).ok());
+  DropRequests(scenario, 1);
+  ASSERT_FALSE(mount.Run(mount->Close(first)).ok());
+  WriteRequest append{.offset = 4, .data = "a", .is_append = true, .thread = kThread};
+  ASSERT_TRUE(mount.Run(mount->Write(second, append)).ok());
+  ASSERT_TRUE(mount.Run(mount->GetMetadata(id)).ok());
+  EXPECT_EQ(mount.Run(mount->Read(reader, 0, 4096, [](auto) {})).code(), ErrorCode::kIoError);
+  append.offset = 5;
+  ASSERT_TRUE(mount.Run(mount->Write(second, append)).ok());
+  mount->EndAppendCall(kThread);
+  ASSERT_TRUE(mount.Run(mount->GetMetadata(id)).ok());
+  EXPECT_EQ(mount.ReadHandle(reader), "aa");
+}
+
+TEST(FileSystemTest, WriteInvalidatesAPageThatWasReadAgainDuringIt) {
+  Scenario scenario;
+  scenario.Create("/log");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store, Options(), 300ms);
+  const HandleId reader = mount.OpenFile("log", kReadOnly);
+  const HandleId first = mount.OpenFile("log", kAppendOnly);
+  const HandleId second = mount.OpenFile("log", kAppendOnly);
+  const NodeId id = mount.Find(kRootNodeId, "log");
+  ASSERT_TRUE(mount.Run(mount->Write(first, {0, "lost", true})).ok());
+  DropRequests(scenario, 1);
+  ASSERT_FALSE(mount.Run(mount->Close(first)).ok());
+  const int former_count = mount.page_invalidation_count;
+  ASSERT_TRUE(
+      mount.Run(mount->Write(second, {0, "a", true})).ok());  // The first since the discard.
+  EXPECT_EQ(mount.page_invalidation_count, former_count + 1);
+  EXPECT_EQ(mount.ReadHandle(reader), "a");
+  ASSERT_TRUE(mount.Run(mount->Write(second, {1, "b", true})).ok());
+  EXPECT_EQ(mount.page_invalidation_count, former_count + 2);
+  mount->BeginWriteCall(id, 0);  // No invalidation overlaps this write.
+  EXPECT_EQ(mount.ReadHandle(reader), "ab");
+  ASSERT_TRUE(mount.Run(mount->Write(second, {2, "c", true})).ok());
+  EXPECT_EQ(mount.page_invalidation_count, former_count + 2);
+}
+
+TEST(FileSystemTest, ReadThatOverlapsATruncationGetsTheFormerBytes) {
+  Scenario scenario;
+  scenario.Create("/file");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store, Options());
+  ASSERT_TRUE(mount.Run(mount.Append("file", "former")).ok());
+  const HandleId handle = mount.OpenFile("file", kReadWrite);
+  const NodeId id = mount.Find(kRootNodeId, "file");
+  const auto read_page = [&] {
+    std::string bytes;
+    EXPECT_TRUE(mount
+                    .Run(mount->Read(
+                        handle, 0, 4096, [&](auto data) { bytes = data; }, true))
+                    .ok());
+    return bytes;
+  };
+  ASSERT_TRUE(mount.Run(mount->ChangeMetadata(id, {.size = 0, .handle = handle})).ok());
+  EXPECT_EQ(read_page(), "former");
+  EXPECT_EQ(mount.ReadHandle(handle), "");  // As with O_DIRECT.
+  ASSERT_TRUE(mount.Run(mount->Write(handle, {0, "new"})).ok());
+  EXPECT_EQ(read_page(), "new");
+  ASSERT_TRUE(mount.Run(mount->ChangeMetadata(id, {.size = 0, .handle = handle})).ok());
+  scenario.simulator().RunFor(1s);
+  EXPECT_EQ(read_page(), "");
+}
+
+TEST(FileSystemTest, ChangeOfAFileThatWasRemovedAfterItsLookupPrecedesTheRemoval) {
+  Scenario scenario;
+  scenario.Create("/file");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store, Options());
+  const NodeId id = mount.Find(kRootNodeId, "file");
+  ASSERT_TRUE(mount.Run(mount->Remove(kRootNodeId, "file", EntryType::kFile)).ok());
+  scenario.Create("/file");
+  EXPECT_TRUE(mount.Run(mount->ChangeMetadata(id, {.attributes = {.mode = 0600}})).ok());
+  EXPECT_EQ(mount.Run(mount->SetUserAttribute(id, "x", {}, AttributeCondition::kMustExist)).code(),
+            ErrorCode::kNotFound);
+  EXPECT_EQ(mount.Run(mount->Lookup(kRootNodeId, "file"))->attributes.st_mode, S_IFREG | 0644);
+}
+
 // Short timeouts give many unknown outcomes, after which the mount must keep its object.
 TEST(FileSystemTest, AppendsOfThreeHostsAppearOnceUnderFaults) {
   int timeout_count = 0;

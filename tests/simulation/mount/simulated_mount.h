@@ -49,6 +49,7 @@ class SimulatedMount final : public Host {
   void InvalidateName(NodeId, std::string) override {}
   void InvalidateAttributes(NodeId) override {}
   void InvalidatePages(NodeId, uint64_t, Task done) override {
+    ++page_invalidation_count;
     RunOnWorker([] {}, std::move(done));
   }
   pid_t GetProcessId(ThreadId thread) override { return thread; }
@@ -122,6 +123,7 @@ class SimulatedMount final : public Host {
   }
 
   std::vector<std::string> evicted;
+  int page_invalidation_count = 0;
 
  private:
   Scenario& scenario_;
