@@ -313,6 +313,7 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
   RIDGEWAY_RETURN_IF_ERROR(guard.RunUnderSuspension(
       restore_name, comparison.expects_sharing, restored,
       [&](const Location& location) { return locations.IsCreated(location); }, restore_entries));
+  RIDGEWAY_RETURN_IF_ERROR(guard.CheckBackupHasNotExpired());
   if (completes_cluster && !is_same_cluster && skipped_entry_status.ok())
     RIDGEWAY_RETURN_IF_ERROR(CompleteRestore(session, metadata));
   if (has_steps)

@@ -134,19 +134,24 @@ Status CheckNoDataWasFreed(const pb::GarbagePositions& positions, const GarbageR
        settings.version() != positions.settings().version())) {
     RIDGEWAY_RETURN_IF_ERROR(CheckAge(positions, queues, settings.delay_s()));
   }
-  if (!has_complete_record && positions.settings().enabled()) {
+  if (has_recovered_shard && positions.settings().enabled()) {
     RIDGEWAY_RETURN_IF_ERROR(CheckAge(positions, queues, positions.settings().delay_s()));
   }
   if (has_recovered_shard) {
     RIDGEWAY_RETURN_IF_ERROR(
         CheckSettingsAreKnown(positions, settings.version(), "a recovered shard"));
   }
-  if (!is_same_cluster && settings.inherited_version() > positions.settings().version()) {
-    RIDGEWAY_RETURN_IF_ERROR(CheckAge(positions, queues, settings.inherited_delay_s()));
-    RIDGEWAY_RETURN_IF_ERROR(
-        CheckSettingsAreKnown(positions, settings.inherited_version(), "the earlier cluster"));
-  }
+  if (!is_same_cluster) RIDGEWAY_RETURN_IF_ERROR(CheckAgeInOtherCluster(positions, queues));
   return CheckNothingWasDelivered(positions, queues, is_same_cluster);
+}
+
+Status CheckAgeInOtherCluster(const pb::GarbagePositions& positions, const GarbageReplies& queues) {
+  if (positions.settings().enabled())
+    RIDGEWAY_RETURN_IF_ERROR(CheckAge(positions, queues, positions.settings().delay_s()));
+  const pb::GarbageSettings settings = GetNewestSettings(queues);
+  if (settings.inherited_version() <= positions.settings().version()) return {};
+  RIDGEWAY_RETURN_IF_ERROR(CheckAge(positions, queues, settings.inherited_delay_s()));
+  return CheckSettingsAreKnown(positions, settings.inherited_version(), "the earlier cluster");
 }
 
 Status CheckDeliveriesOfEarlierBacklog(Session& session, const pb::GarbagePositions& positions,

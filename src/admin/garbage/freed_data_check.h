@@ -17,6 +17,10 @@ pb::GarbagePositions MakeGarbagePositions(const GarbageReplies& queues);
 Status CheckNoDataWasFreed(const pb::GarbagePositions& positions, const GarbageReplies& queues,
                            bool is_same_cluster);
 
+// The part of CheckNoDataWasFreed that concerns the collectors of another cluster, which no
+// suspension stops. So it holds only for the present, and a restore repeats it at its end.
+Status CheckAgeInOtherCluster(const pb::GarbagePositions& positions, const GarbageReplies& queues);
+
 // Passes each file that a restore may create to `visit`, and stops at its first error.
 using BackupFileVisitor =
     absl::FunctionRef<Status(std::string_view path, std::span<const Location> locations)>;

@@ -32,18 +32,35 @@ int64_t GetFreedReleaseTimeUs(const pb::GarbagePositions& positions, int64_t now
       has_queued_locations && positions.settings().version() > 0 ? positions.wall_time_us() : 0);
 }
 
+// Repeats `check` while the shards lack the cluster's time.
+Status CheckQueues(Session& session, absl::FunctionRef<Status(const GarbageReplies&)> check) {
+  Status status;
+  const auto is_decided = [&] {
+    const Result<GarbageReplies> queues = DescribeGarbageQueues(session);
+    status = queues.ok() ? check(*queues) : queues.status();
+    return !queues.ok() || status.code() != ErrorCode::kUnavailable;
+  };
+  WaitUntil(is_decided, session.GetTimeout(kClusterTimeTimeout));
+  return status;
+}
+
 }  // namespace
+
+Status RestoreGuard::CheckBackupHasNotExpired() const {
+  if (accepts_freed_data_ || is_same_cluster_) return {};
+  return AddContext(
+      "the entries are restored, but the former cluster's collectors may have run meanwhile; if "
+      "they were stopped in time, repeat the command with --merge --accept-freed-data",
+      CheckQueues(session_, [&](const GarbageReplies& queues) {
+        return CheckAgeInOtherCluster(metadata_.garbage(), queues);
+      }));
+}
 
 Status RestoreGuard::CheckBackupIsRestorable() const {
   if (accepts_freed_data_) return {};
-  Status status;
-  const auto is_decided = [&] {
-    const Result<GarbageReplies> queues = DescribeGarbageQueues(session_);
-    status = queues.ok() ? CheckNoDataWasFreed(metadata_.garbage(), *queues, is_same_cluster_)
-                         : queues.status();
-    return !queues.ok() || status.code() != ErrorCode::kUnavailable;
-  };
-  WaitUntil(is_decided, session_.GetTimeout(kClusterTimeTimeout));
+  Status status = CheckQueues(session_, [&](const GarbageReplies& queues) {
+    return CheckNoDataWasFreed(metadata_.garbage(), queues, is_same_cluster_);
+  });
   if (!status.ok() || !is_same_cluster_ || !walk_backup_) return status;
   return CheckDeliveriesOfEarlierBacklog(session_, metadata_.garbage(), walk_backup_);
 }

@@ -29,6 +29,9 @@ class RestoreGuard {
   Status CheckBackupIsRestorable() const;
   void SetBackupWalker(BackupWalker walk_backup) { walk_backup_ = std::move(walk_backup); }
 
+  // Call it after RunUnderSuspension. See CheckAgeInOtherCluster.
+  Status CheckBackupHasNotExpired() const;
+
   // Call it before the methods below. `restores_settings` announces a call of RestoreSettings.
   Status ObserveQueues(bool restores_settings);
 

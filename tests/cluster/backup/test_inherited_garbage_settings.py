@@ -1,10 +1,12 @@
 """What a restored cluster knows of the garbage queue of the cluster that it replaces."""
 
 import json
+import signal
 import time
 
 import ridgeway
 
+from stepped_command import SteppedCommand
 from test_export_to_file import start_export
 from test_garbage import create_files, drain_garbage
 from test_removal_with_queue_off import queue_large_backlog
@@ -148,3 +150,22 @@ def test_standby_of_two_clusters_trusts_no_export(create_cluster, tmp_path):
         assert process.wait() == 0
     result = standby.run("import", tmp_path / "export.jsonl", expected_status=1)
     assert "may have been freed" in result.stderr
+
+
+def test_restore_fails_if_the_backup_passes_its_delay_meanwhile(create_cluster, tmp_path):
+    source, restored = create_cluster(node_count=1), create_cluster(node_count=1)
+    delay_s = 10
+    source.run("garbage", "enable", "--delay", delay_s)
+    source.run("create", "/file", "--location", "7:1")
+    source.run("backup", tmp_path / "backup")
+    expiry_time = time.monotonic() + delay_s + 0.5
+    with SteppedCommand(restored, "restore", tmp_path / "backup") as restore:
+        # The event follows the checks at the start.
+        restore.advance_until(
+            lambda: restored.run_json("admin", "events", "--kind", "backup_restored"))
+        time.sleep(max(0, expiry_time - time.monotonic()))
+        restore.send_signal(signal.SIGCONT)
+    assert restore.returncode == 1
+    assert "/file" in restored.export_entries()
+    assert restored.run_json("garbage", "status")["suspensions"] == []
+    restored.run("restore", tmp_path / "backup", "--merge", "--accept-freed-data")
