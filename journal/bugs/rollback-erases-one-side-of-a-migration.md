@@ -1,6 +1,6 @@
 # A rollback erases one side of a migration
 
-Found by a model as tester. Partly open.
+Found by a model as tester.
 
 **Symptom.** The operator kept the writes since an unwitnessed rollback, and `status` was settled, but:
 
@@ -10,15 +10,17 @@ Found by a model as tester. Partly open.
 
 **Cause.** Only `recover-shard` reconciles a shard with the others. Shard ids have no gaps, and an adoption keeps all replicas.
 
-**Fixed.** `status` names each directory with two owners, and is not settled. It compares only shards whose routes in the map are current and that have no open transaction, so a running migration does not count.
-A node creates no replica of a shard that its map lacks: the lost shard had spread to the rolled-back node. The manual has a repair with `recover-shard`, which we ran for 1 and 2. It put the hidden file into `/lost+found-ID`, and gave the other directory an empty partition.
+**Fix.** The controller [audits the owners](../design/disputed-directories.md) after a conflict, and the nodes refuse calls to a directory on which the shards disagree. `recover-shard` takes a shard of such a dispute offline without a new incarnation, and reconciles it.
+A new shard continues the group of an abandoned history if that may have entries, and otherwise starts in a later incarnation.
 
-**Open.** The entries are hidden until that repair, and only `admin check` finds a missing owner, since the map has no boundaries. We rejected these by reasoning, and built none:
+The fix found four more faults:
 
-| Option | Verdict |
-| --- | --- |
-| An adoption discards the shards that the new map lacks, or the new shard starts in a later incarnation | Such a shard can have the only copy of directories that intact shards have moved to it |
-| A shard refuses a range that another has in the map | The map looks the same after each migration whose source has not reported, so an outage of the source would spread |
-| `recover-shard` accepts a shard with a leader | Its followers are a quorum of the old incarnation unless they are revoked. A recovery without a new incarnation needs a new log entry, and is the next thing to try |
+- **The former repair lost entries.** Both histories issue the same ids, and a reconciliation removes each entry whose id another shard has. So a file that was created since the rollback was removed as the duplicate of an unrelated one, in any directory of the shard. An update was lost likewise. Such entries now get new ids.
+- Three places took an incarnation of 0 to mean that a shard had never been offline. One would have omitted the offline state from snapshots, and one would have advanced the issue time by five minutes.
+- `recover-shard` refused a shard whose answering majority included a voter without a log, and could not revoke a voter that only the abandoned history had admitted.
+- `recover-shard` probed the address `[::]:0` for a peer whose address was unknown.
 
-**Tests.** `ErasedMigrationTest`, with three expected failures, and `LostShardTest`.
+**Open.** Both owners serve until a node reports the conflict and the controller has had two rounds. The audit does not compare entries, so a lost rename of a file between two shards leaves it at both paths or at none; `admin check` finds the first.
+A shard of the abandoned history is noticed only on the nodes that report when its number is issued again. Below feature version 7, `status` only names overlapping routes.
+
+**Tests.** `ErasedMigrationTest`, `AbandonedShardTest` and `LostShardTest`.

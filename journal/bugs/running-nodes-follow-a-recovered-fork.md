@@ -19,6 +19,7 @@ A node that has reached its controller since its start therefore takes no recove
 
 Nodes that have joined a fork also keep running after a recovery of the intact side. The recovered map has no record of them, and neither has that of a recovered fork of the newer intact nodes. One rule decides both, and
 we chose the one under which an intact quorum keeps serving.
+A node could instead exit if the recovered history lacks it and has revoked a quorum of its controller. We rejected that by reasoning: after a recovery from a witness, such nodes can hold the majority of an intact shard, and must be emptied one at a time.
 
 **Cost.** A node that was not stopped for a recovery from a witness needs a restart.
 

@@ -209,6 +209,12 @@ bool HasAnyReplica(const ClusterMap& map, NodeId node) {
   });
 }
 
+bool IsShardDisputed(const ClusterMap& map, ShardId shard) {
+  return absl::c_any_of(map.settings().disputes(), [&](const pb::OwnershipDispute& dispute) {
+    return absl::c_linear_search(dispute.shards(), shard);
+  });
+}
+
 bool HasTargetMembership(const pb::GroupRecord& group, const pb::GroupObservation& observed) {
   return observed.learners().empty() && absl::c_equal(observed.voters(), group.target_voters());
 }

@@ -113,6 +113,9 @@ std::vector<NodeId> GetReplicaNodes(const pb::GroupRecord& group);
 // True if GetReplicaNodes of any group has `node`.
 bool HasAnyReplica(const ClusterMap& map, NodeId node);
 
+// True if a pb::OwnershipDispute names `shard`.
+bool IsShardDisputed(const ClusterMap& map, ShardId shard);
+
 // True if `observed` has exactly the target voters of `group`, and no learner.
 bool HasTargetMembership(const pb::GroupRecord& group, const pb::GroupObservation& observed);
 

@@ -322,6 +322,7 @@ ControllerLeader::ReplyCallback ControllerLeader::DelayUntilKeysAreReplaced(Repl
 void ControllerLeader::HandleReports(const pb::ReportBatch& batch, pb::ReportReply& reply) {
   for (const pb::NodeReport& report : batch.reports()) {
     slowdowns_.ObserveReport(report, context_.loop.Now());
+    ownership_.ObserveReport(report);
     if (tracker_.AcceptReport(report)) ScheduleReconciliation();
     const ReportTable::NodeEntry* entry = tracker_.reports().FindNode(report.node());
     if (entry == nullptr || entry->report.sequence() != report.sequence()) {

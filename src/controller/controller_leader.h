@@ -13,6 +13,7 @@
 #include "controller/key_rotator.h"
 #include "controller/map_editor.h"
 #include "controller/node_tracker.h"
+#include "controller/ownership_auditor.h"
 #include "controller/placement_driver.h"
 #include "controller/slowdown_recorder.h"
 #include "controller/stale_route_remover.h"
@@ -67,6 +68,7 @@ class ControllerLeader {
   Balancer balancer_;
   KeyRotator key_rotator_;
   StaleRouteRemover stale_routes_{context_, editor_, tracker_.reports()};
+  OwnershipAuditor ownership_{context_, editor_};
   SlowdownRecorder slowdowns_{editor_};
   CommandSequencer sequencer_{state_, editor_};
   absl::flat_hash_set<uint64_t> event_ids_;

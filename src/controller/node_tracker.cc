@@ -392,6 +392,11 @@ Status NodeTracker::RevokeNodes(const pb::RevokeNodesRequest& request) {
   for (const NodeId id : request.nodes()) {
     if (editor_.map().IsNodeRevoked(id)) continue;
     const pb::NodeRecord* node = editor_.map().FindNode(id);
+    // A voter of a shard may have joined only an abandoned history.
+    if (node == nullptr && editor_.map().settings().has_had_fork() && id != kNoNode &&
+        id < editor_.map().GetNextNodeId()) {
+      continue;
+    }
     if (node == nullptr) return GetMember(id).status();
     if (node->up()) {
       return Status(ErrorCode::kUnavailable,
@@ -400,7 +405,9 @@ Status NodeTracker::RevokeNodes(const pb::RevokeNodesRequest& request) {
   }
   for (const NodeId id : request.nodes()) {
     if (editor_.map().IsNodeRevoked(id)) continue;
-    pb::NodeRecord node = *editor_.map().FindNode(id);
+    const pb::NodeRecord* known = editor_.map().FindNode(id);
+    pb::NodeRecord node = known == nullptr ? pb::NodeRecord() : *known;
+    node.set_id(id);
     node.set_is_revoked(true);
     RetireNode(std::move(node), GetGroupName(request.group()) + " is recovered without it");
   }

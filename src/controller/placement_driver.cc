@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/backoff.h"
+#include "controller/abandoned_shards.h"
 #include "controller/placement_input.h"
 #include "protocol/node_health.h"
 
@@ -78,6 +79,7 @@ void PlacementDriver::ApplyAction(const PlacementAction& action) {
   group.set_id(action.group);
   group.mutable_target_voters()->Assign(action.voters.begin(), action.voters.end());
   group.set_preferred_leader(action.preferred_leader);
+  if (known == nullptr) ResolveAbandonedShard(editor_.map(), tracker_.reports(), group);
   editor_.PutGroup(std::move(group));
 }
 

@@ -111,6 +111,23 @@ void PutEntryAt(Namespace& name_space, const pb::EntryAddress& address, int64_t 
   }
 }
 
+void MoveChildren(EntryStore& store, DirectoryKey source, DirectoryKey destination) {
+  constexpr size_t kBatchSize = 1024;
+  std::vector<std::tuple<NameHash, std::string, StoredEntry>> children;
+  do {
+    children.clear();
+    store.tree().Scan({source, 0}, kMaxNameHash,
+                      [&](const EntryKey& key, const StoredEntry& entry) {
+                        children.emplace_back(key.hash, key.name, entry);
+                        return children.size() < kBatchSize;
+                      });
+    for (const auto& [hash, name, child] : children) {
+      store.Erase({source, hash, name});
+      store.Put({destination, hash, name}, child);
+    }
+  } while (!children.empty());
+}
+
 void PushUnraisedRange(const EntryRange& entries, pb::RecoveryState& recovery) {
   pb::GarbageRange& range = *recovery.add_unraised_ranges();
   range.set_directory_key(entries.directory);
@@ -148,6 +165,19 @@ void RemoveEntryAt(Namespace& name_space, const pb::EntryAddress& entry) {
   if (slot.is_directory() && !slot.is_delegated()) {
     name_space.store().AddGarbage(GarbageKind::kMigrated, {slot.entry.children_key});
   }
+}
+
+void RenumberEntryAt(Namespace& name_space, const pb::EntryAddress& entry) {
+  const AddressedSlot slot(name_space, entry);
+  if (!slot.has_addressed_entry() || slot.is_delegated()) return;
+  RIDGEWAY_COVER("recovery.entry_renumbered");
+  StoredEntry renumbered = slot.entry;
+  renumbered.attributes.id = name_space.AllocateId();
+  if (slot.is_directory()) {
+    renumbered.children_key = renumbered.attributes.id;
+    MoveChildren(name_space.store(), slot.entry.children_key, renumbered.children_key);
+  }
+  name_space.store().Put(slot.key, renumbered);
 }
 
 void RenameEntryAt(Namespace& name_space, const pb::EntryAddress& entry) {

@@ -19,6 +19,9 @@ void DelegateDirectoryAt(Namespace& name_space, const pb::EntryAddress& entry,
 
 void RemoveEntryAt(Namespace& name_space, const pb::EntryAddress& entry);
 
+// Gives the entry a new id, and a directory a new key too. Does nothing to a delegated directory.
+void RenumberEntryAt(Namespace& name_space, const pb::EntryAddress& entry);
+
 // Returns /lost+found-ID.
 std::string FormatLostAndFoundPath(EntryId directory_id);
 

@@ -8,6 +8,7 @@
 #include "node/control/cluster_status.h"
 #include "node/control/event_history.h"
 #include "node/control/frame_replies.h"
+#include "node/dispute_filter.h"
 #include "node/node_files.h"
 #include "node/rpc/controller_call.h"
 #include "protocol/node_health.h"
@@ -194,6 +195,12 @@ void ClusterMember::HandleClientFrame(GroupId destination, const ClientOrigin& o
   }
   reporter_.client_versions().ObserveFrame(origin);
   link_monitor_.CountClientFrame();
+  std::string undisputed_requests;
+  if (!copy_.map().settings().disputes().empty() && destination != kNodeService) [[unlikely]] {
+    frame = undisputed_requests =
+        RefuseDisputedRequests(copy_.map().settings(), runtime_.client_port, origin, frame);
+    if (frame.empty()) return;
+  }
   if (Replica* replica = replicas_.FindReplica(destination)) {
     if (write_forwarder_.TryForwardFrame(destination, origin, frame)) return;
     hot_reads_.ObserveFrame(destination, frame, arrival);

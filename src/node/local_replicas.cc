@@ -147,7 +147,13 @@ bool LocalReplicas::AcceptsReplicaFrom(NodeId peer, GroupId id) {
   // After an adoption, the peer may have a shard of its former map, whose id this one will issue.
   const ClusterMap& map = dependencies_.map;
   const bool lacks_group = GetMapTerm(map, map.version()) != 0 && map.FindGroup(id) == nullptr;
-  return dependencies_.contains_map_of(peer) && !lacks_group && !IsOutsideMapHistory();
+  // A group depends on its voters already, whichever map its leader has.
+  const pb::GroupRecord* record = map.FindGroup(id);
+  const bool is_recorded_voter = record != nullptr && dependencies_.has_conflicting_map(peer) &&
+                                 record->observed().leader() == peer &&
+                                 absl::c_linear_search(record->observed().voters(), local_node_);
+  return (is_recorded_voter || dependencies_.contains_map_of(peer)) && !lacks_group &&
+         !IsOutsideMapHistory();
 }
 
 // The replica cannot tell its last entries from those that a later leader has overwritten, but the
@@ -196,7 +202,8 @@ void LocalReplicas::BootstrapIfNew(const pb::GroupRecord& record) {
   }
   std::vector<NodeId> voters(record.target_voters().begin(), record.target_voters().end());
   absl::c_rotate(voters, absl::c_find(voters, record.preferred_leader()));
-  const pb::SkippedIds recovery = dependencies_.map.GetLastRecoveryBefore(record.id());
+  pb::SkippedIds recovery = dependencies_.map.GetLastRecoveryBefore(record.id());
+  recovery.set_incarnation(std::max(recovery.incarnation(), record.first_incarnation()));
   host_->BootstrapGroup(record.id(), voters,
                         {recovery.incarnation(), EncodeFirstCommand(recovery)});
 }

@@ -1,11 +1,13 @@
 #include "recovery/stale_copies.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/injected_bug.h"
+#include "base/path.h"
 #include "shard/recovery/id_set.h"
 #include "shard/recovery/inventory.h"
 
@@ -84,13 +86,71 @@ Result<RepairPlan> PlanOfflineDuplicateRemoval(InventoryCut& cut, const Partitio
   return plan.repairs.empty() ? equal_files_plan : plan;
 }
 
+bool MayHaveReissuedIds(const pb::ShardInventory& inventory) {
+  return inventory.recovery().is_offline() && inventory.recovery().may_have_reissued_ids();
+}
+
+// Returns the ids of `inventory` that another shard has too, without those of its boundaries.
+std::string FindAmbiguousIds(const PartitionGraph& graph, const pb::ShardInventory& inventory,
+                             std::string_view online_ids) {
+  std::vector<EntryId> boundary_ids;
+  std::vector<EntryId> local_boundary_ids;
+  for (const auto& [id, directory] : graph.directories()) boundary_ids.push_back(id);
+  for (const auto& directory : inventory.delegated_directories())
+    local_boundary_ids.push_back(directory.id());
+  const std::string other_ids = UniteIdSets(UniteIdSets(online_ids, FindOfflineDuplicates(graph)),
+                                            EncodeIdSet(std::move(boundary_ids)));
+  return SubtractIdSets(IntersectIdSets(inventory.ids(), other_ids),
+                        EncodeIdSet(std::move(local_boundary_ids)));
+}
+
+// Both histories of a rolled-back shard have issued the same ids, and may have changed the same
+// entry. So only a file that an online shard has unchanged, outside the trash, is a duplicate. Each
+// other entry gets a new id, which makes it a last copy for the later steps.
+Result<RepairPlan> PlanRenumbering(InventoryCut& cut, const PartitionGraph& graph,
+                                   std::string_view online_ids) {
+  RepairPlan plan;
+  for (const pb::ShardInventory& inventory : graph.inventories()) {
+    if (!MayHaveReissuedIds(inventory)) continue;
+    const std::string ids = FindAmbiguousIds(graph, inventory, online_ids);
+    if (ids.empty()) continue;
+    IdSetsByShard searched_ids{{inventory.shard(), ids}};
+    for (ShardId shard = kFirstShard; shard <= cut.shard_count(); ++shard) {
+      if (!graph.IsOffline(shard)) searched_ids[shard] = ids;
+    }
+    RIDGEWAY_ASSIGN_OR_RETURN(entries, FindEntries(cut, searched_ids));
+    std::set<std::pair<EntryId, uint64_t>> online_files;  // With the hash of the contents.
+    for (const auto& [shard, address] : entries) {
+      const PartitionCopy& partition = *graph.directories().at(address.directory_id()).copies[0];
+      if (shard != inventory.shard() && address.directory_key() == 0 &&
+          !IsTrashPath(partition.route().prefix()))
+        online_files.emplace(address.id(), address.content_hash());
+    }
+    for (const EntryCopy& copy : entries) {
+      if (copy.shard != inventory.shard()) continue;
+      if (online_files.contains({copy.address.id(), copy.address.content_hash()})) {
+        RemoveDuplicate(copy, plan);
+      } else {
+        *plan.AddRepair(copy.shard).mutable_renumber_entry() = copy.address;
+      }
+    }
+    if (!plan.repairs.empty()) break;
+  }
+  return plan;
+}
+
 Result<RepairPlan> PlanNextRemoval(InventoryCut& cut, const PartitionGraph& graph,
                                    std::string_view online_ids) {
   RIDGEWAY_ASSIGN_OR_RETURN(plan, PlanDelegation(cut, graph));
   if (plan.repairs.empty()) plan = PlanOverlapRemoval(graph, online_ids);
   if (!plan.repairs.empty() || IsBugInjected("recovery_keeps_duplicate_ids"))
     return std::move(plan);
-  RIDGEWAY_ASSIGN_OR_RETURN(duplicates, FindEntries(cut, FindOfflineCopies(graph, online_ids)));
+  IdSetsByShard duplicate_ids = FindOfflineCopies(graph, online_ids);
+  // PlanRenumbering has left only boundaries, which the tree needs.
+  std::erase_if(duplicate_ids, [&](const auto& item) {
+    return MayHaveReissuedIds(graph.inventories()[item.first - kFirstShard]);
+  });
+  RIDGEWAY_ASSIGN_OR_RETURN(duplicates, FindEntries(cut, duplicate_ids));
   if (duplicates.empty()) return PlanOfflineDuplicateRemoval(cut, graph);
   for (const EntryCopy& copy : duplicates) RemoveDuplicate(copy, plan);
   return std::move(plan);
@@ -124,6 +184,8 @@ Result<IdSetsByShard> FindLastCopies(InventoryCut& cut, const RepairPlan& plan,
 
 Result<RepairPlan> PlanStaleCopyRemoval(InventoryCut& cut, const PartitionGraph& graph,
                                         std::string_view online_ids) {
+  RIDGEWAY_ASSIGN_OR_RETURN(renumbering, PlanRenumbering(cut, graph, online_ids));
+  if (!renumbering.repairs.empty()) return std::move(renumbering);
   RIDGEWAY_ASSIGN_OR_RETURN(plan, PlanNextRemoval(cut, graph, online_ids));
   if (plan.repairs.empty()) return std::move(plan);
   RIDGEWAY_ASSIGN_OR_RETURN(ids, FindLastCopies(cut, plan, online_ids));

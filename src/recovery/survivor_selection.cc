@@ -53,6 +53,22 @@ bool AwaitsFirstLeaderAndVoter(const pb::ReplicaProbe& newest_map,
          !std::ranges::all_of(survivor.voters(), has_answered);
 }
 
+// A voter whose disk was rolled back to before it got its replica votes only after all voters have
+// answered. The voters that answer besides `survivor` must be no quorum of the old incarnation.
+bool AwaitsLostVoterWithoutLog(NodeId survivor, const NodeList& voters,
+                               const pb::VoterReplacement& replacement,
+                               const ProbesByNode& probes) {
+  const auto has_log = [&](NodeId voter) {
+    return probes.contains(voter) && probes.at(voter).replica().last_index() > 0;
+  };
+  const auto is_other_answer = [&](NodeId voter) {
+    return voter != survivor && probes.contains(voter);
+  };
+  return has_log(survivor) && !HasReportedQuorum(voters, replacement, has_log) &&
+         !std::ranges::all_of(voters, [&](NodeId voter) { return probes.contains(voter); }) &&
+         !HasReportedQuorum(voters, replacement, is_other_answer);
+}
+
 uint64_t GetLowestGarbageDelayMs(const ProbesByNode& probes) {
   std::optional<uint64_t> garbage_delay_s;
   for (const auto& [node, probe] : probes) {
@@ -109,8 +125,10 @@ Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode&
       has_newest_membership ? survivor.replica().voters() : newest_map.observed_voters();
   const pb::VoterReplacement& replacement =
       has_newest_membership ? survivor.replica().replacement() : newest_map.observed_replacement();
-  if (!AwaitsFirstLeaderAndVoter(newest_map, survivor.replica(), probes))
+  if (!AwaitsFirstLeaderAndVoter(newest_map, survivor.replica(), probes) &&
+      !AwaitsLostVoterWithoutLog(survivor.node(), voters, replacement, probes)) {
     RIDGEWAY_RETURN_IF_ERROR(CheckMajorityIsLost(group, voters, replacement, probes));
+  }
   if (!survivor.replica().has_state() && !allows_empty) {
     return MakeArgumentError(
         "none of the nodes {} answers with a loaded replica of shard {}; start one, or pass "

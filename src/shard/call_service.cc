@@ -9,6 +9,7 @@
 #include "shard/coordination/status_resolver.h"
 #include "shard/known_shards.h"
 #include "shard/migration/hint_updater.h"
+#include "shard/recovery/ownership.h"
 #include "shard/state/change_recording.h"
 #include "shard/state/redirect.h"
 #include "shard/trash/purge.h"
@@ -212,8 +213,12 @@ pb::ShardReply CallService::AnswerRead(const pb::ShardRequest& request) const {
     DescribeEmptiness(state, reply);
     return reply;
   }
-  if (request.has_admin()) return AnswerDescribe(state.name_space, request.admin().describe());
   pb::ShardReply reply;
+  if (request.admin().describe().lists_ownership()) {
+    *reply.mutable_admin() = DescribeOwnership(context_);
+    return reply;
+  }
+  if (request.has_admin()) return AnswerDescribe(state.name_space, request.admin().describe());
   DescribeSubtree(state.name_space, request.probe_prefix(), reply);
   if (const pb::Intent* lock =
           state.intents.FindConflict(request.probe_prefix(), LockScope::kPath, {})) {
@@ -329,6 +334,8 @@ void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,
     *command.mutable_merge() = request.merge();
   } else if (request.has_repair()) {
     *command.mutable_repair() = request.repair();
+  } else if (request.has_take_offline()) {
+    command = CreateOfflineCommand(context_);
   } else if (request.has_raise_id_base()) {
     command.set_raise_id_base(request.raise_id_base());
   } else if (IsCanonicalPath(request.split().path())) {

@@ -428,6 +428,10 @@ void Replica::Apply(LogIndex index, std::string_view command) {
   components.context.node.state_allowance_bytes -=
       static_cast<int64_t>(components.state.GetBytes()) - state_bytes;
   components.cuts.DropAllScansAbove(components.context.node.max_pinned_bytes);
+  if (components.leader && components.state.recovery.is_offline()) [[unlikely]] {
+    OnLeadershipEnded();
+    OnLeadershipStarted();
+  }
   if (components.leader) {
     components.leader->writes.OnEntryApplied();
     components.leader->coordinator.AdvanceMigrations();

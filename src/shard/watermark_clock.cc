@@ -35,7 +35,7 @@ void WatermarkClock::OnWatermarkChanged() const {
   // A recovery sets the watermark to the present. A jump of the issue time by kRetention would
   // shorten the delay of every garbage queue.
   const bool was_recovered =
-      context_.state.recovery.incarnation() > 0 && !IsBugInjected("recovery_advances_issue_time");
+      context_.state.WasRecovered() && !IsBugInjected("recovery_advances_issue_time");
   const Duration min_age = was_recovered ? Duration() : kRetention;
   context_.node.time.AdvanceIssueTime(context_.state.retries.watermark_us() + min_age / 1us);
 }

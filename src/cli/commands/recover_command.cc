@@ -12,6 +12,7 @@
 #include "cli/commands/lost_seals.h"
 #include "cli/commands/recovery_report.h"
 #include "raft/incarnation.h"
+#include "recovery/disputed_shards.h"
 #include "recovery/feed_epochs.h"
 #include "recovery/reconciliation.h"
 #include "recovery/reformation.h"
@@ -104,7 +105,10 @@ Status RunRecover(Session& session, const RecoverArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(
       requests, recovery::ReformGroups(*cluster, arguments.groups, arguments.allows_empty,
                                        arguments.accepts_freed_data));
+  RIDGEWAY_ASSIGN_OR_RETURN(disputed_shards,
+                            recovery::TakeDisputedShardsOffline(*cluster, arguments.groups));
   RecoveryResult result;
+  result.disputed_shards = disputed_shards;
   for (const pb::ReformGroupRequest& request : requests) {
     result.revoked_nodes.insert(request.lost_nodes().begin(), request.lost_nodes().end());
     result.is_controller_recovered |= request.group() == kControllerGroup;
@@ -130,7 +134,9 @@ Status RunRecover(Session& session, const RecoverArguments& arguments) {
   if (status.ok() && result.check && is_suspended)
     status = CompleteRecovery(*cluster, guard, result);
   RIDGEWAY_RETURN_IF_ERROR(AddContext("the recovery is incomplete; run the command again", status));
-  return result.check ? result.check->status : Status();
+  if (!result.check) return {};
+  RIDGEWAY_RETURN_IF_ERROR(result.check->status);
+  return disputed_shards.empty() ? Status() : recovery::WaitForEndOfDisputes(*cluster);
 }
 
 }  // namespace

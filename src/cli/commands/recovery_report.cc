@@ -168,7 +168,11 @@ std::string FormatText(const RecoveryResult& result) {
   if (!result.revoked_nodes.empty()) {
     text += fmt::format("revoked nodes: {}\n", fmt::join(result.revoked_nodes, ", "));
   }
-  for (const auto& [id, shard] : result.report.shards) text += FormatShard(id, shard);
+  for (const auto& [id, shard] : result.report.shards) {
+    text += result.disputed_shards.contains(id)
+                ? fmt::format("shard {} is reconciled with the others\n", id)
+                : FormatShard(id, shard);
+  }
   for (const auto& [name, explanation, path] : ListFindings(result)) {
     text += fmt::format("{}: {}: {}\n", name, QuoteIfNeeded(path), explanation);
   }

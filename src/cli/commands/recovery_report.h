@@ -12,6 +12,7 @@ namespace ridgeway {
 
 struct RecoveryResult {
   std::set<NodeId> revoked_nodes;
+  std::set<ShardId> disputed_shards;  // Those that this run has taken offline with a majority.
   bool is_controller_recovered = false;
   bool is_upgrade_held = false;
   std::vector<ShardId> leaderless_shards;

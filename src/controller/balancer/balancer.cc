@@ -87,7 +87,9 @@ void Balancer::ScheduleRound(bool is_urgent) {
 void Balancer::StartRound() {
   last_round_ = context_.loop.Now();
   next_round_ = TimePoint::max();
-  if (!editor_.map().settings().balancer_enabled()) return ScheduleRound(/*is_urgent=*/false);
+  // A move could bring two copies of a disputed directory onto one shard.
+  if (!editor_.map().settings().balancer_enabled() || !editor_.map().settings().disputes().empty())
+    return ScheduleRound(/*is_urgent=*/false);
   const auto round = std::make_shared<Round>(Round{editor_.map(), tracker_.reports()});
   is_round_running_ = true;
   context_.loop.RunInBackground(

@@ -54,6 +54,23 @@ bool HasReadingScan(const pb::NodeReport& report) {
   });
 }
 
+std::string DescribeDispute(const pb::OwnershipDispute& dispute) {
+  const auto& shards = dispute.shards();
+  std::string cause = "some of its entries have no owner";
+  std::string argument = fmt::to_string(fmt::join(shards, " "));
+  if (dispute.kind() == pb::OwnershipDispute::SEVERAL_OWNERS) {
+    cause = fmt::format("shards {} each have a copy of it", fmt::join(shards, " and "));
+    argument = "SHARD";
+  } else if (dispute.kind() == pb::OwnershipDispute::NO_ENTRY) {
+    cause = "its parent does not lead to its owner";
+  }
+  return fmt::format(
+      "calls to {} are refused, because after a rollback {}; `ridgeway admin recover-shard {}` "
+      "ends "
+      "that (see \"A disputed directory\" in operations.md)",
+      QuoteText(dispute.path()), cause, argument);
+}
+
 class StatusBuilder {
  public:
   StatusBuilder(const MapCopy& copy, const std::vector<pb::NodeReport>& reports, NodeId local_node)
@@ -90,18 +107,19 @@ class StatusBuilder {
     for (const auto& [id, node] : map_.nodes()) {
       if (IsClusterMember(node)) AddNode(node);
     }
-    FindOverlappingRoutes();
+    *status_.mutable_disputes() = map_.settings().disputes();
+    if (status_.disputes().empty()) FindOverlappingRoutes();
     status_.set_balancer_enabled(map_.settings().balancer_enabled());
     status_.set_controller_available(status_.controller().leader() != kNoNode);
     status_.set_partial_counters(!leaderless_shards_.empty());
     status_.set_serving(map_.GetRouteVersion(kFirstShard) > 0 && leaderless_shards_.empty() &&
                         offline_shards_.empty());
-    status_.set_settled(status_.serving() && status_.controller_available() && !is_moving_ &&
-                        !has_lagging_replica_ && !HasDamagedFile() && HasControllerMap() &&
-                        down_nodes_.empty() && overlapping_routes_.empty() &&
-                        sole_scan_nodes_.empty() && map_.GetShardCount() >= active_node_count_ &&
-                        min_voter_count_ >=
-                            std::min<size_t>(map_.settings().replica_count(), active_node_count_));
+    status_.set_settled(
+        status_.serving() && status_.controller_available() && !is_moving_ &&
+        !has_lagging_replica_ && !HasDamagedFile() && HasControllerMap() && down_nodes_.empty() &&
+        overlapping_routes_.empty() && status_.disputes().empty() && sole_scan_nodes_.empty() &&
+        map_.GetShardCount() >= active_node_count_ &&
+        min_voter_count_ >= std::min<size_t>(map_.settings().replica_count(), active_node_count_));
     AddWarnings();
     return std::move(status_);
   }
@@ -482,6 +500,8 @@ class StatusBuilder {
         "shards whose only leader lacks the entry that the cluster map records, and so serves no "
         "client (see \"A fork\" in operations.md)",
         refusing_shards);
+    for (const pb::OwnershipDispute& dispute : status_.disputes())
+      status_.add_warnings(DescribeDispute(dispute));
     for (auto [hidden, serving] : overlapping_routes_) {
       if (hidden.version() > serving.version()) hidden.Swap(&serving);
       status_.add_warnings(fmt::format(

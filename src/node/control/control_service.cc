@@ -368,6 +368,11 @@ void ControlService::FetchSecurityState(Duration timeout, DoneCallback done) {
 void ControlService::RelayToShard(pb::RelayRequest request, const pb::ChangeStamp& stamp,
                                   Duration timeout, DoneCallback done) {
   if (request.shard() < kFirstShard) return done(MakeMissingShardError(request.shard()));
+  if (request.request().has_take_offline() &&
+      !IsShardDisputed(dependencies_.copy.map(), request.shard())) {
+    return done(
+        Status(ErrorCode::kUnavailable, fmt::format("no dispute names shard {}", request.shard())));
+  }
   *request.mutable_request()->mutable_stamp() = stamp;
   dependencies_.executor.CallShard(request.shard(), request.request(), timeout,
                                    WrapReply(&pb::ControlReply::mutable_relay, std::move(done)));

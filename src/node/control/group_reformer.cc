@@ -212,6 +212,11 @@ std::string GroupReformer::EncodeShardCommand(const pb::ReformGroupRequest& requ
     }
   }
   begin.set_is_former_voter(request.is_former_voter());
+  // A shard without an observation may be one that an abandoned history has created.
+  const ClusterMap& map = dependencies_.map;
+  begin.set_is_disputed(
+      !map.settings().disputes().empty() ||
+      (map.settings().has_had_fork() && map.FindGroup(request.group())->observed().term() == 0));
   begin.set_records_surviving_counters(true);
   begin.set_restarts_trash_retention(true);
   const bool has_state = std::ranges::any_of(

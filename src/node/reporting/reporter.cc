@@ -11,6 +11,7 @@
 #include "node/reporting/route_changes.h"
 #include "protocol/scan_activity.h"
 #include "raft/history.h"
+#include "raft/incarnation.h"
 #include "shard/state/shard_state.h"
 
 namespace ridgeway {
@@ -89,6 +90,19 @@ void AddTermStart(const ClusterMap& map, const raft::GroupStatus& status, pb::No
   for (pb::GroupReport& group : *report.mutable_groups()) {
     if (group.group() == status.group) group.set_term_start_index(status.term_start_index);
   }
+}
+
+pb::UnlistedReplica DescribeUnlistedReplica(const raft::GroupStatus& status,
+                                            const ShardState& state) {
+  pb::UnlistedReplica replica;
+  replica.set_shard(status.group);
+  replica.set_incarnation(raft::GetIncarnation(status.term));
+  const std::vector<NodeId>& voters = status.latest_membership.voters;
+  replica.mutable_voters()->Assign(voters.begin(), voters.end());
+  replica.set_is_empty(status.has_state && status.applied_index == status.last_index &&
+                       state.name_space.partitions().FindBelow("/").empty() &&
+                       !state.name_space.HasTrash() && state.intents.intents().empty());
+  return replica;
 }
 
 pb::RouteDelta CreateRouteDelta(const ClusterMap& map, const Replica& replica) {
@@ -173,6 +187,11 @@ pb::NodeReport Reporter::CreateReport() {
   for (const raft::GroupStatus& status : dependencies_.replicas.host().GetGroupStatuses()) {
     AddReplicaProblems(status, report);
     AddTermStart(dependencies_.map, status, report);
+    if (dependencies_.map.settings().has_had_fork() && status.last_index > 0 &&
+        status.group > dependencies_.map.GetShardCount()) {
+      *report.add_unlisted_replicas() = DescribeUnlistedReplica(
+          status, dependencies_.replicas.FindReplica(status.group)->state());
+    }
   }
   AddOpenCuts(report);
   ForkDetector& fork_detector = dependencies_.map_relay.fork_detector();

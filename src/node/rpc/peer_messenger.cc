@@ -215,7 +215,7 @@ std::set<std::string> PeerMessenger::ListPeerAddresses() const {
   std::set<std::string> addresses;
   for (const auto& [node, known] : addresses_) {
     if (known.is_revoked || IsInRevokedRange(node)) continue;
-    addresses.insert(known.current.ToString());
+    if (known.current != Address()) addresses.insert(known.current.ToString());
     if (!known.mapped.empty()) addresses.insert(known.mapped);
   }
   return addresses;

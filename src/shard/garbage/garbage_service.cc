@@ -290,7 +290,7 @@ pb::GarbageReply GarbageService::DescribeQueue() const {
   reply.set_next_candidate_sequence(name_space.store().candidate_queue().next_sequence());
   // A recovery may have lost the write that marked a file which is now on another shard.
   reply.set_may_have_shared_files(name_space.tree().may_have_shared_files() ||
-                                  context_.state.recovery.incarnation() > 0);
+                                  context_.state.WasRecovered());
   reply.set_feature_version(context_.state.feature_version);
   const int64_t forgotten_time_us = std::max(queue().GetForgottenReleaseTimeUs(),
                                              context_.state.recovery.forgotten_release_time_us());

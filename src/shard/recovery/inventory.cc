@@ -1,10 +1,13 @@
 #include "shard/recovery/inventory.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <xxhash.h>
 
+#include "base/path.h"
 #include "namespace/moved_entries.h"
 #include "namespace/relative_paths.h"
 #include "namespace/trash.h"
+#include "protocol/frame.h"
 #include "protocol/garbage_messages.h"
 #include "shard/recovery/id_set.h"
 
@@ -59,6 +62,13 @@ void DescribeTransactions(const pb::ShardMetadata& metadata, pb::ShardInventory&
   }
 }
 
+uint64_t HashContents(std::string_view relative_path, const Entry& entry) {
+  std::string bytes;
+  AppendReplyEntry(entry, bytes, /*version_base=*/0);
+  bytes.append(relative_path.substr(FindLastSeparator(relative_path) + 1));
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
 void FindSearchedEntries(const ShardImage& image, const pb::InventoryRequest& request,
                          pb::ShardInventory& inventory) {
   const std::vector<EntryId> decoded = DecodeIdSet(request.searched_ids(), kMaxSearchedIdCount);
@@ -73,6 +83,7 @@ void FindSearchedEntries(const ShardImage& image, const pb::InventoryRequest& re
                          address.set_relative_path(std::string(relative_path));
                          address.set_id(entry.attributes.id);
                          address.set_version(entry.attributes.version);
+                         address.set_content_hash(HashContents(relative_path, entry.attributes));
                          if (entry.attributes.is_directory())
                            address.set_directory_key(entry.children_key);
                        });

@@ -25,7 +25,9 @@ std::string EncodeRefusal(const std::string& message, ErrorCode error = ErrorCod
 }  // namespace
 
 void OfflineLeader::HandleCall(const pb::ShardRequest& request, raft::CallCallback respond) {
-  if (active_ || !request.admin().has_repair()) {
+  if (request.admin().has_take_offline()) return respond(std::string_view());
+  // If the shard went offline in this term, commands of the online leader may remain in the log.
+  if (active_ || !request.admin().has_repair() || context_.group.GetUnappliedBytes() > 0) {
     return respond(Status(ErrorCode::kUnavailable,
                           fmt::format("shard {} is being recovered", context_.state.shard())));
   }

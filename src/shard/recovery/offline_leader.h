@@ -6,8 +6,9 @@
 
 namespace ridgeway {
 
-// Leads a shard that is offline after the loss of its majority. It proposes one pb::RepairRequest
-// at a time and refuses all other calls, so no other shard acts on this one's out-of-date state.
+// Leads a shard that is offline after the loss of its majority, or to end a dispute. It proposes
+// one pb::RepairRequest at a time and refuses all other calls, so no other shard acts on this one's
+// out-of-date state.
 class OfflineLeader {
  public:
   explicit OfflineLeader(const ShardContext& context) : context_(context) {}

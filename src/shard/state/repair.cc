@@ -176,13 +176,14 @@ void AcknowledgeReport(pb::RecoveryState& recovery, uint64_t incarnation) {
   recovery.clear_findings();
   recovery.clear_uncertain_paths();
   recovery.clear_is_former_voter();
+  recovery.clear_may_have_reissued_ids();
 }
 
 // Returns true if `repair` may add or move an entry, which RaiseFileVersions could then miss.
 bool MayMoveEntries(const pb::Repair& repair) {
   return repair.has_commit_intents() || repair.has_attach_directory() ||
          repair.has_delegate_directory() || repair.has_restore_partition() ||
-         repair.has_salvage_entry();
+         repair.has_salvage_entry() || repair.has_renumber_entry();
 }
 
 void ApplyOfflineRepair(ShardState& state, const pb::Repair& repair) {
@@ -210,6 +211,8 @@ void ApplyOfflineRepair(ShardState& state, const pb::Repair& repair) {
       return name_space.RaiseIdBase(repair.raise_id_base());
     case pb::Repair::kSalvageEntry:
       return SalvageEntry(state, repair.salvage_entry());
+    case pb::Repair::kRenumberEntry:
+      return RenumberEntryAt(name_space, repair.renumber_entry());
     case pb::Repair::kRaiseVersions:
       return RaiseFileVersions(name_space, repair.raise_versions(),
                                state.feature_version >= kRaisedDirectoryFeatureVersion,
@@ -327,7 +330,13 @@ void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
   if (begin.controller_recovery_time_s() != 0 && !IsBugInjected("recovery_reuses_ids")) {
     SkipNumbersByTime(state, begin);
   }
-  recovery.set_incarnation(begin.incarnation());
+  if (begin.is_disputed()) recovery.set_may_have_reissued_ids(true);
+  if (begin.is_disputed() && begin.incarnation() == 0) {
+    // A later incarnation skips more, even if its survivor lacks this entry.
+    state.name_space.AllocateIds(kSkippedNumberCount / 2);
+  } else {
+    recovery.set_incarnation(begin.incarnation());
+  }
   if (begin.is_new_shard()) return;
   const int64_t newest_issue_time_us = begin.has_committed_issue_time_us()
                                            ? begin.committed_issue_time_us()

@@ -14,7 +14,7 @@ ShardImage::ShardImage(const ShardState& state,
   metadata.set_max_known_shard(state.max_known_shard);
   metadata.set_last_intent_id(state.last_intent_id);
   metadata.set_last_transaction_number(state.last_transaction_number);
-  if (state.recovery.incarnation() > 0) *metadata.mutable_recovery() = state.recovery;
+  if (state.WasRecovered()) *metadata.mutable_recovery() = state.recovery;
   *metadata.mutable_counters() = state.counters;
   *metadata.mutable_command_steps() = state.command_steps;
   *metadata.mutable_quota_changes() = state.quota_changes;

@@ -29,6 +29,11 @@ struct ShardState {
   // The memory of the entries and the retry table.
   uint64_t GetBytes() const { return name_space.tree().GetMemoryBytes() + retries.GetBytes(); }
 
+  // A shard that has ended a dispute has kept its incarnation.
+  bool WasRecovered() const {
+    return recovery.incarnation() > 0 || recovery.has_surviving_route_version();
+  }
+
   // An import must not meet stale entries under the directory keys that it brings. An inline import
   // has none in the tree, so it bars no other. One that `merges_into_parent` adds no partition, and
   // two full shards may each need it from the other.

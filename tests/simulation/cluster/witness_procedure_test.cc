@@ -1,11 +1,10 @@
 // The procedures of "A diverged replica", for a diverged replica of the controller. The other two
 // nodes have intact disks, and may have the map of the history that the operator gives up.
 
-#include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
 #include "node/rpc/controller_call.h"
-#include "simulation/cluster/cluster_fixture.h"
+#include "simulation/cluster/witness_fixture.h"
 
 namespace ridgeway::simulation {
 namespace {
@@ -13,155 +12,7 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 
-class WitnessProcedureTest : public ClusterFixture {
- protected:
-  static constexpr size_t kNodeCount = 5;
-
-  void SetUp() override { StartClusterWithData(kNodeCount, /*replica_count=*/3); }
-
-  void StartClusterWithData(size_t node_count, uint32_t replica_count) {
-    StartCluster({.node_count = node_count,
-                  .replica_count = replica_count,
-                  .configure_node = [this](size_t, NodeOptions& options) {
-                    options.replacement_delay = 1h;
-                    if (!seeds_.empty()) options.resolve_seeds = [seeds = seeds_] { return seeds; };
-                  }});
-    FillAllShards("/data");
-    simulator_.RunFor(2s);
-    const pb::GroupStatus controller = GetStatus().controller();
-    witness_index_ = GetIndex(controller.leader());
-    for (size_t index = 0; index < node_count; ++index) {
-      ids_.push_back(GetId(index));
-      if (index == witness_index_) continue;
-      const bool is_voter = std::ranges::count(controller.replicas(), GetId(index)) > 0;
-      (is_voter ? fork_indexes_ : other_indexes_).push_back(index);
-    }
-  }
-
-  // The placement of shards depends on the ids, and not on the seed.
-  void AssignRoles(NodeId witness, NodeId rolled_back_node, NodeId stale_node) {
-    witness_index_ = GetIndex(witness);
-    fork_indexes_ = {GetIndex(rolled_back_node), GetIndex(stale_node)};
-    ASSERT_THAT(GetStatus().controller().replicas(), testing::UnorderedElementsAre(1, 2, 3));
-  }
-
-  void KillNodes(const std::vector<size_t>& indexes) {
-    for (const size_t index : indexes) cluster_->GetMachine(index).Kill();
-    simulator_.RunFor(2s);
-  }
-
-  void StartNodes(const std::vector<size_t>& indexes) {
-    for (const size_t index : indexes) cluster_->StartNode(index);
-    simulator_.RunFor(5s);
-  }
-
-  void ReplaceWithEmptyNodes(const std::vector<size_t>& indexes) {
-    KillNodes(indexes);
-    for (const size_t index : indexes) cluster_->GetMachine(index).GetDisk().Erase();
-    StartNodes(indexes);
-  }
-
-  // Only the witness's log keeps `change_count` changes of the map. Leaves every node down.
-  void LoseMapChanges(
-      int change_count, bool are_others_running, absl::FunctionRef<void()> change_cluster = [] {}) {
-    cluster_->GetMachine(fork_indexes_[1]).Kill();
-    if (!are_others_running) KillNodes(other_indexes_);
-    const DiskImage image = cluster_->GetMachine(fork_indexes_[0]).GetDisk().CopyImage();
-    simulator_.RunFor(4s);
-    for (int count = 0; count < change_count; ++count) {
-      pb::ControlRequest request;
-      request.mutable_set_balancer()->set_enabled(count % 2 == 1);
-      ASSERT_TRUE(cluster_->ControlAt(witness_index_, request).ok());
-    }
-    change_cluster();
-    simulator_.RunFor(2s);
-    for (size_t index = 0; index < cluster_->GetNodeCount(); ++index)
-      cluster_->GetMachine(index).LosePower();
-    simulator_.RunFor(2s);
-    cluster_->GetMachine(fork_indexes_[0]).GetDisk().RollBack(image);
-  }
-
-  void StartWitness() {
-    StartNodes({witness_index_});
-    ASSERT_THAT(cluster_->FindMember(witness_index_)->GetMetrics().health_problem,
-                HasSubstr("has diverged"));
-  }
-
-  Result<pb::StatusReply> GetStatusAt(size_t index) {
-    pb::ControlRequest request;
-    request.mutable_status();
-    const Result<pb::ControlReply> reply = cluster_->ControlAt(index, request);
-    if (!reply.ok()) return reply.status();
-    return reply->status();
-  }
-
-  void RecoverControllerFromWitness() {
-    pb::ControlRequest request;
-    request.mutable_reform_group()->set_group(kControllerGroup);
-    request.mutable_reform_group()->set_node(ids_[witness_index_]);
-    request.mutable_reform_group()->set_incarnation(1);
-    for (const size_t index : fork_indexes_)
-      request.mutable_reform_group()->add_lost_nodes(ids_[index]);
-    const Result<pb::ControlReply> reply = cluster_->ControlAt(witness_index_, request);
-    ASSERT_TRUE(reply.ok()) << reply.status().ToString();
-    simulator_.RunFor(5s);
-  }
-
-  uint64_t GetMapTermAt(size_t index) {
-    const ClusterMap& map = cluster_->FindMember(index)->map_copy().map();
-    return GetMapTerm(map, map.version());
-  }
-
-  // The witness may still be chosen, so its history must stay on the other nodes until then.
-  void ExpectForkToSettleOnlyWithoutWitness() {
-    StartWitness();
-    simulator_.RunFor(30s);
-    for (const size_t index : other_indexes_)
-      EXPECT_EQ(GetMapTermAt(index), GetMapTermAt(witness_index_));
-    ReplaceWithEmptyNodes({witness_index_});
-    simulator_.RunFor(60s);
-    for (size_t index = 0; index < kNodeCount; ++index) {
-      const Result<pb::StatusReply> status = GetStatusAt(index);
-      ASSERT_TRUE(status.ok());
-      EXPECT_TRUE(status->settled()) << index;
-      EXPECT_THAT(status->warnings(), testing::Not(Contains(HasSubstr("conflict")))) << index;
-    }
-    for (const size_t index : other_indexes_) EXPECT_EQ(GetId(index), ids_[index]);
-    ReplaceClient();
-    ExpectFilledDirectory("/data");
-  }
-
-  // Returns the indexes of nodes that have joined the lost history, and are down. The witness is
-  // emptied. `ids_` gets their ids.
-  std::vector<size_t> AbandonHistoryWithJoinedNodes(size_t joined_count) {
-    std::vector<size_t> joined_indexes;
-    LoseMapChanges(2, /*are_others_running=*/true, [&] {
-      while (joined_indexes.size() < joined_count) {
-        joined_indexes.push_back(cluster_->AddNode());
-        simulator_.RunFor(10s);
-        ids_.push_back(GetId(joined_indexes.back()));
-      }
-    });
-    StartNodes(fork_indexes_);
-    StartNodes(other_indexes_);
-    StartWitness();
-    ReplaceWithEmptyNodes({witness_index_});
-    simulator_.RunFor(30s);
-    return joined_indexes;
-  }
-
-  size_t CountAdoptingNodes() {
-    return std::ranges::count_if(other_indexes_, [this](size_t index) {
-      return GetMapTermAt(index) == GetMapTermAt(fork_indexes_[0]);
-    });
-  }
-
-  size_t witness_index_ = 0;
-  std::vector<size_t> fork_indexes_;  // The first is rolled back, and the second is stale.
-  std::vector<size_t> other_indexes_;
-  std::vector<NodeId> ids_;
-  std::vector<Address> seeds_;  // If not empty, those of each node that starts.
-};
+using WitnessProcedureTest = WitnessFixture;
 
 TEST_P(WitnessProcedureTest, NodesWithTheMapOfTheForkFollowTheRecoveredController) {
   LoseMapChanges(2, /*are_others_running=*/false);
@@ -345,6 +196,20 @@ TEST_P(WitnessProcedureTest, StatusCountsTheLeaderOfAnIntactShardOnANodeWithTheO
   EXPECT_GT(shard_count, 0);
 }
 
+// An expected failure, for the known issues in README.md.
+TEST_P(WitnessProcedureTest, KnownIssueCutOfABackupSucceedsBesideAWitness) {
+  LoseMapChanges(2, /*are_others_running=*/true, [this] { FillAllShards("/lost"); });
+  StartNodes(fork_indexes_);
+  StartNodes(other_indexes_);
+  StartWitness();
+  pb::ControlRequest request;
+  request.mutable_relay()->set_shard(kFirstShard);
+  request.mutable_relay()->mutable_request()->mutable_begin_cut()->set_shard_count(kNodeCount);
+  const Result<pb::ControlReply> reply = cluster_->ControlAt(fork_indexes_[0], request);
+  const bool is_pinned = reply.ok() && reply->relay().error() == 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_pinned), "is_pinned");
+}
+
 TEST_P(WitnessProcedureTest, RevocationOfTheLostHistoryEndsWithItsMap) {
   const size_t revoked_index = other_indexes_.back();
   other_indexes_.pop_back();
@@ -405,108 +270,71 @@ TEST_P(LostShardTest, RolledBackNodeGetsNoReplicaOfIt) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostShardTest, GetTestSeeds());
 
-// A rollback erases a migration of /d from one of its two shards, and the operator keeps the writes
-// since the rollback.
-class ErasedMigrationTest : public WitnessProcedureTest {
+// The lost history has drained a node, and moved a replica of an intact shard to the rolled-back
+// one.
+class MovedReplicaTest : public WitnessProcedureTest {
  protected:
-  void SetUp() override {
-    StartClusterWithData(/*node_count=*/7, /*replica_count=*/3);
-    AssignRoles(/*witness=*/1, /*rolled_back_node=*/2, /*stale_node=*/3);
-    const pb::StatusReply status = GetStatus();
-    for (const pb::GroupStatus& shard : status.shards()) {
-      const bool forks = std::ranges::all_of(fork_indexes_, [&](size_t index) {
-        return std::ranges::count(shard.replicas(), ids_[index]) > 0;
-      });
-      (forks ? forked_shard_ : intact_shard_) = shard.id();
-    }
-    ASSERT_NE(forked_shard_, 0);
-    ASSERT_NE(intact_shard_, 0);
-    FillDirectory("/d");
-  }
+  void SetUp() override {}
 
-  void MigrateDirectory(ShardId destination) {
-    pb::ControlRequest request;
-    request.mutable_migrate()->set_path("/d");
-    request.mutable_migrate()->set_destination(destination);
-    ASSERT_EQ(cluster_->ControlAt(witness_index_, request).code(), ErrorCode::kOk);
-    simulator_.RunFor(2s);
-  }
-
-  void EraseMigration(ShardId source, ShardId destination) {
-    MigrateDirectory(source);
-    LoseMapChanges(2, /*are_others_running=*/true, [&] { MigrateDirectory(destination); });
+  void LoseDrain(size_t node_count, NodeId drained_node) {
+    StartClusterWithData(node_count, /*replica_count=*/3);
+    AssignRoles(/*witness=*/2, /*rolled_back_node=*/1, /*stale_node=*/3);
+    LoseMapChanges(2, /*are_others_running=*/true, [&] {
+      pb::ControlRequest request;
+      request.mutable_drain_node()->set_node(drained_node);
+      ASSERT_TRUE(cluster_->ControlAt(witness_index_, request).ok());
+      simulator_.RunFor(30s);
+    });
     StartNodes(fork_indexes_);
-    ReplaceClient();
-  }
-
-  void EmptyAllWitnesses() {
     StartNodes(other_indexes_);
-    StartWitness();
-    ReplaceWithEmptyNodes({witness_index_});
-    simulator_.RunFor(60s);
-    for (const size_t index : other_indexes_) {
-      if (std::ranges::none_of(cluster_->FindMember(index)->replicas().host().GetGroupStatuses(),
-                               &raft::GroupStatus::has_diverged)) {
-        continue;
-      }
-      ReplaceWithEmptyNodes({index});
-      simulator_.RunFor(60s);
-    }
-    ReplaceClient();
+    StartNodes({witness_index_});
+    simulator_.RunFor(10s);
   }
 
-  ShardId forked_shard_ = 0;
-  ShardId intact_shard_ = 0;
+  bool AreShardsServingAfterEmptying(size_t index) {
+    ReplaceWithEmptyNodes({index});
+    simulator_.RunFor(60s);
+    const Result<pb::StatusReply> status = GetStatusAt(fork_indexes_[0]);
+    return status.ok() && status->serving();
+  }
 };
 
-TEST_P(ErasedMigrationTest, StatusNamesTheDirectoryWithTwoOwners) {
-  EraseMigration(forked_shard_, intact_shard_);
-  EmptyAllWitnesses();
-  const pb::StatusReply status = GetStatus();
-  EXPECT_FALSE(status.settled());
-  EXPECT_THAT(status.warnings(), Contains(HasSubstr(fmt::format("shards {} and {} both own \"/d\"",
-                                                                forked_shard_, intact_shard_))));
-}
-
-// Expected failures, for the known issues in README.md.
-TEST_P(ErasedMigrationTest, KnownIssueWriteSinceTheRollbackStaysVisible) {
-  EraseMigration(forked_shard_, intact_shard_);
-  ASSERT_EQ(Create("/d/kept"), ErrorCode::kOk);
-  EmptyAllWitnesses();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Lookup("/d/kept"), ErrorCode::kOk), "/d/kept");
-}
-
-TEST_P(ErasedMigrationTest, KnownIssueStatusReportsADirectoryWithoutAnOwner) {
-  EraseMigration(intact_shard_, forked_shard_);
-  EmptyAllWitnesses();
-  ASSERT_NE(Lookup("/d/0"), ErrorCode::kOk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(GetStatus().settled()), "settled");
-}
-
-TEST_P(ErasedMigrationTest, KnownIssueShardOfTheLostHistoryHidesNoWrite) {
-  MigrateDirectory(forked_shard_);
-  size_t joined_index = 0;
-  LoseMapChanges(2, /*are_others_running=*/true, [&] {
-    joined_index = cluster_->AddNode();
-    simulator_.RunFor(10s);
-    const ShardId shard = cluster_->GetNodeCount();
-    MigrateDirectory(shard);
-  });
-  StartNodes(fork_indexes_);
+TEST_P(MovedReplicaTest, IntactShardKeepsItsMajorityWithoutTheWitness) {
+  LoseDrain(/*node_count=*/7, /*drained_node=*/5);
+  ASSERT_TRUE(AreShardsServingAfterEmptying(witness_index_));
   ReplaceClient();
-  ASSERT_EQ(Create("/d/kept"), ErrorCode::kOk);
-  StartNodes({joined_index});
-  StartNodes(other_indexes_);
-  StartWitness();
+  ExpectFilledDirectory("/data");
+}
+
+// An expected failure, for the known issues in README.md. Node 4 is the second witness.
+TEST_P(MovedReplicaTest, KnownIssueIntactShardKeepsItsMajorityWithoutTwoWitnessesOfTheController) {
+  LoseDrain(/*node_count=*/4, /*drained_node=*/3);
   ReplaceWithEmptyNodes({witness_index_});
-  simulator_.RunFor(30s);
-  ReplaceWithEmptyNodes({joined_index});
   simulator_.RunFor(60s);
-  ReplaceClient();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Lookup("/d/kept"), ErrorCode::kOk), "/d/kept");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(AreShardsServingAfterEmptying(other_indexes_[0])), "Serving");
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ErasedMigrationTest, GetTestSeeds());
+INSTANTIATE_TEST_SUITE_P(Seeds, MovedReplicaTest, GetTestSeeds());
+
+using CommonVoterTest = MovedReplicaTest;
+
+// Node 4 has replaced the stale node, so both histories have a quorum of the controller. A term
+// with a leader in both would let the nodes mix their maps.
+TEST_P(CommonVoterTest, ControllersShareNoTerm) {
+  LoseDrain(/*node_count=*/4, /*drained_node=*/3);
+  const auto list_terms = [this](size_t index) {
+    std::vector<uint64_t> terms;
+    const ClusterMap& map = cluster_->FindMember(index)->map_copy().map();
+    for (const pb::MapTerm& term : map.settings().lineage()) terms.push_back(term.term());
+    return terms;
+  };
+  const auto kept_terms = list_terms(fork_indexes_[0]);
+  const auto lost_terms = list_terms(witness_index_);
+  EXPECT_THAT(kept_terms, testing::Not(Contains(lost_terms.back())));
+  EXPECT_THAT(lost_terms, testing::Not(Contains(kept_terms.back())));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CommonVoterTest, testing::Range<uint64_t>(0, 12));
 
 // The fork keeps its quorum without the witness and one more voter.
 class FiveVoterWitnessTest : public WitnessProcedureTest {
