@@ -485,6 +485,8 @@ std::string ClusterMember::GetHealthProblem() const {
     if (group != kControllerGroup && member->group->GetLeader() == kNoNode) {
       return GetGroupName(group) + " has no leader";
     }
+    if (member->replica != nullptr && member->replica->GetSummary().is_offline())
+      return GetGroupName(group) + " is offline until `ridgeway admin recover-shard` completes";
   }
   return {};
 }

@@ -5,6 +5,7 @@ import time
 import pytest
 
 from disaster import Disaster, run_additional_nodes
+from http_pages import fetch_page
 from local_cluster import wait_until
 
 
@@ -29,6 +30,20 @@ def test_file_with_freed_data_goes_to_lost_and_found(disaster):
     assert findings == [("data_freed", f"{lost_and_found}/lost/freed")]
     freed, intact = disaster.client.lookup_many(["/lost/freed", "/lost/intact"])
     assert freed is None and intact.locations == [(7, 2)]
+
+
+def test_health_page_reports_a_shard_that_stays_offline(disaster):
+    disaster.lose_rename_of_collected_file()
+    groups = disaster.get_groups_without_majority()
+    disaster.cluster.run("admin", "recover-shard", *groups, "--accept-data-loss", expected_status=1)
+
+    def fetch_health():
+        return fetch_page(disaster.cluster, "/health", disaster.survivor)
+
+    wait_until(lambda: "is offline" in fetch_health()[1], "/health names the offline shard")
+    assert fetch_health()[0] == 503
+    recover_shards(disaster, groups, "--accept-freed-data")
+    wait_until(lambda: fetch_health() == (200, "ok\n"), "/health reports no problem")
 
 
 def test_locations_of_restored_files_on_other_shards_are_not_delivered(disaster, tmp_path):
