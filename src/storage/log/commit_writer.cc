@@ -29,6 +29,10 @@ struct CommitWriter::State {
     // A failed sync may have dropped dirty pages, so only a failed write can be repeated.
     is_retryable = status.code() == ErrorCode::kNoSpace;
     if (status.ok() && !IsBugInjected("log_skips_sync")) status = commit.file->Sync();
+    if (status.ok() && ended_segment) {
+      WriteEndBlock(manifest, *ended_segment);
+      ended_segment.reset();
+    }
     if (status.ok() && position_file != nullptr) {
       status = position_file->RecordPosition(commit.header.position, syncs_directory);
     }
@@ -38,6 +42,7 @@ struct CommitWriter::State {
   std::shared_ptr<ReserveFile> reserve_file;
   std::unique_ptr<PositionFile> position_file;
   Commit commit;
+  std::optional<Segment> ended_segment;
   bool syncs_directory = false;
   bool is_encoded = false;
   bool was_disk_full = false;
@@ -58,7 +63,8 @@ CommitWriter::CommitWriter(EventLoop& loop, FileSystem& file_system, const Manif
 CommitWriter::Commit& CommitWriter::GetCommit() { return state_->commit; }
 
 // The wake-ups of the log executor's thread dominate the cost of a small commit.
-void CommitWriter::Start(bool extends_file) {
+void CommitWriter::Start(bool extends_file, std::optional<Segment> ended_segment) {
+  state_->ended_segment = std::move(ended_segment);
   state_->is_encoded = false;
   if (state_->position_file != nullptr) {
     state_->syncs_directory = loop_.Now() >= next_directory_sync_time_;
@@ -66,7 +72,7 @@ void CommitWriter::Start(bool extends_file) {
     return StartBlockingWrite();
   }
   const bool is_large = state_->commit.batch.size() >= kBatchHeaderBytes + kLargeBatchBytes;
-  if (extends_file || is_large || !StartAsyncWrite()) StartBlockingWrite();
+  if (extends_file || is_large || state_->ended_segment || !StartAsyncWrite()) StartBlockingWrite();
 }
 
 bool CommitWriter::StartAsyncWrite() {

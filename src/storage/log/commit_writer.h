@@ -1,11 +1,13 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "storage/log/disk_monitor.h"
 #include "storage/log/format.h"
 #include "storage/log/position_file.h"
+#include "storage/log/segment.h"
 
 namespace ridgeway::wal {
 
@@ -30,7 +32,8 @@ class CommitWriter {
   // The caller fills it before Start, and must not use it again until the callback runs.
   Commit& GetCommit();
 
-  void Start(bool extends_file);
+  // `ended_segment` is the predecessor of a segment that this commit starts.
+  void Start(bool extends_file, std::optional<Segment> ended_segment);
 
   bool IsWaitingForSpace() const { return is_waiting_for_space_; }
 

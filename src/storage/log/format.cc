@@ -23,6 +23,8 @@ constexpr int kCompressionLevel = -3;  // Level 1 takes 50% longer, for 10% fewe
 
 // Far below the range of the types, so that no increment overflows.
 constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
+// An end block has this where a header has its own offset.
+constexpr uint64_t kEndBlockOffset = UINT64_MAX;
 
 uint64_t ComputeHeaderChecksum(const Manifest& manifest, BatchLocation location,
                                const BatchHeader& header) {
@@ -105,6 +107,14 @@ void FinishBatch(const Manifest& manifest, BatchLocation location, BatchHeader h
   std::memcpy(batch.data(), fields.data(), sizeof(fields));
   std::memcpy(batch.data() + sizeof(fields), &header.payload_bytes, sizeof(header.payload_bytes));
   batch.resize(GetBatchBytes(manifest, payload_bytes));
+}
+
+std::string EncodeEndBlock(const Manifest& manifest, BatchLocation end_location) {
+  std::string block;
+  AppendFixed(ComputeHeaderChecksum(manifest, end_location, {}), block);
+  AppendFixed(kEndBlockOffset, block);
+  block.resize(manifest.block_bytes);
+  return block;
 }
 
 std::optional<BatchHeader> DecodeBatchHeader(const Manifest& manifest, BatchLocation location,

@@ -71,6 +71,10 @@ std::optional<std::string_view> GetBatchPayload(const BatchHeader& header, std::
 // Checks only that the header is for `offset`, since its checksum needs the manifest.
 std::optional<BatchHeader> DecodeUnverifiedBatchHeader(uint64_t offset, std::string_view bytes);
 
+// The block at `end_location`, after the last batch of a segment whose successor has a synced
+// batch. It is no valid header.
+std::string EncodeEndBlock(const Manifest& manifest, BatchLocation end_location);
+
 // The payload of a batch in a packed segment, which has the records of `commit_count` commits.
 struct PackedPayload {
   uint64_t commit_count = 0;

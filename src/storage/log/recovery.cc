@@ -51,6 +51,9 @@ class Recovery {
   LogState TakeState() {
     if (state_.position_file) state_.position_file->Create(state_.position);
     const Segment& current = segments_.back();
+    // A crash may have lost the block. The boot batch is a synced batch of the successor.
+    if (segments_.size() > 1 && segments_.end()[-2].file != nullptr)
+      WriteEndBlock(state_.manifest, segments_.end()[-2]);
     for (Segment& segment : segments_) {
       if (&segment != &current) segment.file.reset();
     }
@@ -149,6 +152,8 @@ class Recovery {
     for (Segment& segment : segments_) RIDGEWAY_RETURN_IF_ERROR(ReplaySegment(segment));
     RIDGEWAY_RETURN_IF_ERROR(LoadGroups());
     RIDGEWAY_RETURN_IF_ERROR(CheckPositionFile());
+    RIDGEWAY_ASSIGN_OR_RETURN(lacks_successor, HasEndBlock(state_.manifest, segments_.back()));
+    if (lacks_successor) recovered_.has_same_files = false;
     RIDGEWAY_RETURN_IF_ERROR(RewriteLastBatch());
     // After a process crash, what was just read may exist only in the page cache.
     RIDGEWAY_RETURN_IF_ERROR(segments_.back().file->Sync());

@@ -1,5 +1,7 @@
 #include "storage/log/segment.h"
 
+#include <tuple>
+
 #include "base/errors.h"
 
 namespace ridgeway::wal {
@@ -29,6 +31,16 @@ Status MarkSegmentAsOriginal(Segment& segment) {
   RIDGEWAY_ASSIGN_OR_RETURN(identity, GetIdentityAfterWrite(*segment.file));
   segment.identity = identity;
   return {};
+}
+
+void WriteEndBlock(const Manifest& manifest, const Segment& segment) {
+  std::ignore = segment.file->Write(
+      segment.end_offset, EncodeEndBlock(manifest, segment.GetLocation(segment.end_offset)));
+}
+
+Result<bool> HasEndBlock(const Manifest& manifest, const Segment& segment) {
+  RIDGEWAY_ASSIGN_OR_RETURN(block, segment.file->Read(segment.end_offset, manifest.block_bytes));
+  return block == EncodeEndBlock(manifest, segment.GetLocation(segment.end_offset));
 }
 
 }  // namespace ridgeway::wal

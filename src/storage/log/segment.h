@@ -31,4 +31,10 @@ Result<FileIdentity> GetIdentityAfterWrite(File& file);
 // Required before a checkpoint records the identity of `segment`, which this updates. Blocks.
 Status MarkSegmentAsOriginal(Segment& segment);
 
+// A copy of the directory that consists of hard links shares its segments with the original, and
+// lacks only the later ones. So a segment gets an end block once its successor has a synced batch.
+// A failure is ignored, and the block is not synced: the next start writes it again. Each blocks.
+void WriteEndBlock(const Manifest& manifest, const Segment& segment);
+Result<bool> HasEndBlock(const Manifest& manifest, const Segment& segment);
+
 }  // namespace ridgeway::wal

@@ -70,7 +70,10 @@ Result<Segment> Recycle(FileSystem& file_system, Generation old_generation, Gene
   RIDGEWAY_RETURN_IF_ERROR(file_system.SyncDirectory());
   RIDGEWAY_COVER("log.segment_recycled");
   auto segment = OpenSegment(file_system, {generation});
-  if (segment.ok()) RIDGEWAY_RETURN_IF_ERROR(MarkSegmentAsOriginal(*segment));
+  if (!segment.ok()) return segment;
+  // A checkpoint will record its size, which an unsynced end block may have raised.
+  RIDGEWAY_RETURN_IF_ERROR(segment->file->Sync());
+  RIDGEWAY_RETURN_IF_ERROR(MarkSegmentAsOriginal(*segment));
   return segment;
 }
 
@@ -92,14 +95,15 @@ SegmentPool::SegmentPool(EventLoop& loop, FileSystem& file_system, const SharedL
       synced_size_bytes_(GetCurrentSegment().size_bytes),
       retry_timer_(loop) {}
 
-bool SegmentPool::RotateIfFull(uint64_t batch_bytes) {
+std::optional<Segment> SegmentPool::RotateIfFull(uint64_t batch_bytes) {
   const bool is_full = GetCurrentSegment().end_offset + batch_bytes > GetRotationOffset();
-  if (files_.spares.empty() || (!is_full && !IsRotationUrgent())) return false;
+  if (files_.spares.empty() || (!is_full && !IsRotationUrgent())) return std::nullopt;
+  Segment ended_segment = files_.in_use.back();
   files_.in_use.back().file.reset();
   files_.in_use.back().has_large_batches = HasLargeBatches();
   files_.in_use.push_back(std::move(files_.spares.front()));
   files_.spares.pop_front();
-  return true;
+  return ended_segment;
 }
 
 bool SegmentPool::IsRotationUrgent() const { return ShouldEndSegment() && !files_.spares.empty(); }

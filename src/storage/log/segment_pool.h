@@ -28,8 +28,8 @@ class SegmentPool {
               Task request_rotation);
 
   // Starts the next segment if a batch of `batch_bytes` does not fit the current one and a spare is
-  // ready. Returns true if it did.
-  bool RotateIfFull(uint64_t batch_bytes);
+  // ready. Returns the segment that it has ended, with its open file.
+  std::optional<Segment> RotateIfFull(uint64_t batch_bytes);
 
   // True if the next batch starts a segment early, so that snapshots can free the current one.
   bool IsRotationUrgent() const;

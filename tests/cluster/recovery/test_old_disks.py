@@ -59,6 +59,25 @@ def test_copy_that_is_restored_over_the_files_does_not_vote(create_cluster, tmp_
     assert not list(data_directory.glob("discarded-*"))
 
 
+def test_old_copy_of_hard_links_does_not_vote(create_cluster):
+    cluster = create_cluster()
+    cluster.kill_all_nodes()
+    data_directory = get_data_directory(cluster, 2)
+    copy_directory = data_directory.with_name("copy")
+    subprocess.run(["cp", "--archive", "--link", data_directory, copy_directory], check=True)
+    with run_nodes(cluster, 1, 2), ridgeway.Client(cluster.config_path, timeout=60) as client:
+        while not (data_directory / "log-0000000000000004").exists():
+            client.create("/early", replace=True)
+        client.create("/file")
+    shutil.rmtree(data_directory)
+    copy_directory.rename(data_directory)
+    with run_nodes(cluster, 2, 3):
+        result = cluster.run("lookup", "/file", "--timeout", 3, expected_status=1)
+        assert "unavailable" in result.stderr
+        with run_nodes(cluster, 1):
+            cluster.run("lookup", "/file", "--timeout", 60)
+
+
 def test_witness_of_a_rollback_keeps_its_log_and_is_reported(create_cluster, tmp_path):
     cluster = create_cluster()
     create_file_after_copy(cluster, tmp_path / "copy")

@@ -99,7 +99,7 @@ TEST_F(LogDamageTest, MisdirectedWriteIsCorruption) {
 
 TEST_F(LogDamageTest, DamagedLastBatchOfOlderSegmentIsCorruption) {
   FillSegments();
-  ZeroBlock(1, *OpenSegment(1)->GetSize() / kBlockBytes - 1);
+  ZeroBlock(1, *OpenSegment(1)->GetSize() / kBlockBytes - 2);  // Before the end block.
   ExpectCorruption();
 }
 
@@ -128,6 +128,38 @@ TEST_F(LogDamageTest, MissingMiddleSegmentIsCorruption) {
 TEST_F(LogDamageTest, MissingNewestSegmentIsCorruption) {
   ASSERT_TRUE(disk.Remove(GetSegmentName(FillSegments())).ok());
   ExpectCorruption();
+}
+
+// A copy that consists of hard links has the current contents of its segments, and an old manifest.
+TEST_F(LogDamageTest, LogWithoutItsLaterSegmentsIsACopy) {
+  for (const bool loses_end_block : {false, true}) {
+    const wal::Manifest old_manifest = *wal::ReadManifest(disk);
+    const wal::Generation generation = old_manifest.started_generation;
+    LogIndex index = recovered.groups[1].entries.size();
+    while (wal::ReadManifest(disk)->started_generation == generation) {
+      ++index;
+      CommitEntries(1, index, index);
+    }
+    machine.Kill();
+    if (loses_end_block) {
+      const auto file = OpenSegment(generation);
+      const std::string bytes = *file->Read(0, *file->GetSize());
+      size_t offset = 0;
+      while (bytes.substr(offset, kBlockBytes) !=
+             EncodeEndBlock(old_manifest, {generation, offset}))
+        offset += kBlockBytes;
+      ZeroBlock(generation, offset / kBlockBytes);
+      ASSERT_TRUE(Restart().ok());
+      EXPECT_TRUE(recovered.has_same_files);
+      machine.Kill();
+    }
+    ASSERT_TRUE(disk.Remove(GetSegmentName(generation + 1)).ok());
+    ASSERT_TRUE(wal::WriteManifest(disk, old_manifest).ok());
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      ASSERT_TRUE(Restart().ok());
+      EXPECT_FALSE(recovered.has_same_files);
+    }
+  }
 }
 
 TEST_F(LogDamageTest, OneMissingOrDamagedManifestIsRepaired) {
