@@ -18,8 +18,10 @@ struct ScanRange {
   NameHash last_hash = kMaxNameHash;
   // How many hashes the previous page of this directory covered. 0 before its first page.
   uint64_t page_hash_count = 0;
-  uint32_t miss_count = 0;        // Of the requests that did not find the directory at `path`.
-  bool needs_root_check = false;  // Before the next request.
+  uint32_t miss_count = 0;  // Of the requests that did not find the directory at `path`.
+  // After a miss, the ancestor whose child is checked next: the size of its path, or else 0.
+  uint32_t ancestor_path_bytes = 0;
+  EntryId ancestor_id = 0;
 };
 
 // The range of `continuation`, an item of the page that was requested for `range`.

@@ -4,6 +4,7 @@
 
 #include "base/attribute_block.h"
 #include "base/check.h"
+#include "base/name_hash.h"
 #include "base/path.h"
 #include "client/client_core.h"
 #include "client/scans/list_filters.h"
@@ -23,12 +24,19 @@ constexpr size_t kMinStreamScanBytes = 4 << 20;
 constexpr size_t kDatagramBufferBytes = 192 << 10;
 constexpr size_t kInitialPageCount = kDatagramBufferBytes / kMaxReplyFrameBytes;
 
-// The root may be away for a request, and back for the check that follows. So a directory has gone
-// only after this many requests have missed it, each followed by a check that has found the root.
-constexpr uint32_t kMaxMissCount = 16;
+// A scan fails after this many attempts to read a directory or to show that it has gone.
+constexpr uint32_t kMaxMissCount = 64;
 
 bool IsMissingDirectory(ErrorCode error) {
   return error == ErrorCode::kNotFound || error == ErrorCode::kNotDirectory;
+}
+
+std::string_view GetAncestorPath(const ScanRange& range) {
+  return std::string_view(range.path).substr(0, range.ancestor_path_bytes);
+}
+
+std::string_view GetCheckedName(const ScanRange& range) {
+  return GetFirstComponent(GetRelativePath(range.path, GetAncestorPath(range)));
 }
 
 struct ScanRequest {
@@ -61,6 +69,7 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   }
 
   const DiskUsage& usage() const { return usage_; }
+  EntryId root_id() const { return root_id_; }
   bool has_unread_ranges() const { return !frontier_.IsEmpty(); }
 
   void ReadPage(ResultCallback<EntryPage> done) {
@@ -168,8 +177,11 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   }
 
   void RequestPage(ScanRange range) {
-    const ScanRange& requested = range.needs_root_check ? GetRootCheckRange() : range;
-    const Result<Call*> created = core_.CreateUncheckedCall(request_.operation, requested.path);
+    const bool is_check = range.ancestor_path_bytes != 0;
+    if (is_check && !hash_seed_) return QueryHashSeed(std::move(range));
+    const ScanRange& requested = is_check ? GetCheckRange(range) : range;
+    const Result<Call*> created =
+        core_.CreateUncheckedCall(is_check ? Operation::kList : request_.operation, requested.path);
     if (!created.ok()) {
       error_ = created.status();
       return;
@@ -179,7 +191,7 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
     call.request.cursor = {requested.directory_id, requested.hash, call.argument,
                            requested.last_hash};
     if (sends_prefix_ == true) call.request.extensions = {kNamePrefixExtension, prefix_field_};
-    call.request.filter = request_.filter;
+    if (!is_check) call.request.filter = request_.filter;
     call.request.server = request_.server;
     const uint32_t max_entry_count = call.request.max_entry_count = GetMaxEntryCount();
     call.prefers_stream = call_count_++ > 0 && UsesStreams();
@@ -196,41 +208,98 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
     core_.dispatcher().StartCall(call);
   }
 
-  // A missing directory below the root is skipped only if the root is still the same directory:
-  // after a rename or removal of the root or of an ancestor, all remaining ranges are missing. This
-  // range is empty, because its cursor sorts after every name, so it only checks the root's id.
-  ScanRange GetRootCheckRange() const {
-    return {.path = root_path_,
-            .directory_id = root_id_,
-            .hash = kMaxNameHash,
-            .name = std::string(kMaxNameBytes, '\xff')};
+  void QueryHashSeed(ScanRange range) {
+    ++call_count_;
+    core_.cluster_properties().GetProperties(
+        0, [self = shared_from_this(), range = std::move(range),
+            start_time = core_.loop().Now()](const Result<ClusterProperties>& properties) mutable {
+          --self->call_count_;
+          if (properties.ok()) {
+            self->hash_seed_ = properties->hash_seed;
+          } else if (self->error_.ok() && !self->CanRepeat(properties.code(), start_time)) {
+            self->error_ = AddOperationName(Operation::kWalk, properties.status());
+          }
+          self->frontier_.PushRange(std::move(range));
+          self->ContinueRead();
+        });
   }
 
-  Status HandleReply(ScanRange range, const Call& call, const Reply& reply) {
+  // A request also misses its directory while the root or an ancestor of it is away. So the scan
+  // follows the path from the root, and lists one child of each ancestor by that ancestor's id. It
+  // skips the range only if such a page shows that the path no longer leads to the directory.
+  ScanRange GetCheckRange(const ScanRange& range) const {
+    const NameHash hash = HashName(*hash_seed_, GetCheckedName(range));
+    return {.path = std::string(GetAncestorPath(range)),
+            .directory_id = range.ancestor_id,
+            .hash = hash,
+            .last_hash = hash};
+  }
+
+  Status StartCheck(ScanRange range) {
+    if (++range.miss_count > kMaxMissCount) {
+      return AddOperationName(
+          Operation::kWalk, Status(ErrorCode::kNotFound,
+                                   QuoteText(range.path) + " or an ancestor keeps being renamed"));
+    }
+    range.ancestor_path_bytes = root_path_.size();
+    range.ancestor_id = root_id_;
+    frontier_.PushRange(std::move(range));
+    return Status();
+  }
+
+  Status ContinueCheck(ScanRange range, const Call& call, std::string_view payload) {
+    const std::string_view name = GetCheckedName(range);
+    EntryId child_id = 0;
+    bool is_complete = true;
+    PageItem item;
+    for (ByteReader reader(payload); !reader.empty();) {
+      if (!DecodePageItem(reader, item)) return MakeMalformedReplyError(call);
+      is_complete &= item.kind != PageItem::Kind::kContinuation;
+      if (item.kind == PageItem::Kind::kEntry && item.text == name && item.entry.is_directory())
+        child_id = item.entry.id;
+    }
+    if (child_id == 0) return is_complete ? Status() : StartCheck(std::move(range));
+    range.ancestor_path_bytes = JoinPath(GetAncestorPath(range), name).size();
+    range.ancestor_id = child_id;
+    if (range.ancestor_path_bytes == range.path.size()) {
+      if (child_id != range.directory_id) return Status();
+      // A rename takes as long as a request, so a fixed sequence could miss the directory forever.
+      if (range.miss_count > 1 && core_.loop().GenerateRandom() % 2 == 0)
+        return StartCheck(std::move(range));
+      range.ancestor_path_bytes = 0;
+    }
+    frontier_.PushRange(std::move(range));
+    return Status();
+  }
+
+  // The timeout counts while the reader waits. A blocking client's loop does not run otherwise.
+  bool CanRepeat(ErrorCode error, TimePoint start_time) const {
+    return error == ErrorCode::kUnavailable && (!reader_ || start_time < read_started_at_);
+  }
+
+  Status HandleReply(ScanRange range, Call& call, const Reply& reply) {
     const uint32_t change_count = core_.dispatcher().cluster_change_count();
     if (std::exchange(cluster_change_count_, change_count) != change_count && received_bytes_ > 0) {
       return MakeCallError(call,
                            {.error = ErrorCode::kUnavailable, .payload = kClusterReplacedMessage});
     }
-    if (reply.error == ErrorCode::kOk && std::exchange(range.needs_root_check, false)) {
-      if (++range.miss_count < kMaxMissCount) frontier_.PushRange(std::move(range));
-      return Status();
-    }
+    if (reply.error == ErrorCode::kOk && range.ancestor_path_bytes != 0)
+      return ContinueCheck(std::move(range), call, reply.payload);
     if (reply.error == ErrorCode::kOk) {
       RecordPageSize(reply.payload.size());
       return DecodePage(range, reply.payload) ? Status() : MakeMalformedReplyError(call);
     }
-    if (IsMissingDirectory(reply.error) && range.path != root_path_ &&
-        !std::exchange(range.needs_root_check, true)) {
-      frontier_.PushRange(std::move(range));
-      return Status();
-    }
-    // The timeout counts while the reader waits. A blocking client's loop does not run otherwise.
-    const bool was_prefetched = !reader_ || call.progress.started_at < read_started_at_;
-    if (reply.error != ErrorCode::kUnavailable || !was_prefetched)
-      return MakeCallError(call, reply);
+    if (IsMissingDirectory(reply.error) && call.path != root_path_)
+      return StartCheck(std::move(range));
+    if (!CanRepeat(reply.error, call.progress.started_at)) return MakeScanError(call, reply);
     frontier_.PushRange(std::move(range));
     return Status();
+  }
+
+  // The call of a check is no walk.
+  Status MakeScanError(Call& call, const Reply& reply) const {
+    call.request.operation = request_.operation;
+    return MakeCallError(call, reply);
   }
 
   bool DecodePage(const ScanRange& range, std::string_view payload) {
@@ -275,8 +344,9 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   TimePoint overdue_until_;
   const ScanRequest request_;
   std::string root_path_;
-  EntryId root_id_ = 0;               // Set by the first page of a walk.
-  std::optional<bool> sends_prefix_;  // False if the cluster cannot filter the names.
+  EntryId root_id_ = 0;                // Set by the first page of a walk.
+  std::optional<bool> sends_prefix_;   // False if the cluster cannot filter the names.
+  std::optional<uint64_t> hash_seed_;  // Requested for the first check.
   const std::string prefix_field_ = EncodePrefixField(request_.name_prefix);
   ScanFrontier frontier_;
   size_t call_count_ = 0;
@@ -367,7 +437,7 @@ void ReadSmallTree(ClientCore& core, std::string_view path, WalkFilter filter, u
   scan->ReadPage([&scan = *scan, done = std::move(done)](Result<EntryPage> page) {
     if (!page.ok()) return done(page.status());
     if (scan.has_unread_ranges()) return done(std::optional<SmallTree>());
-    done(std::optional(SmallTree{*std::move(page), scan.usage()}));
+    done(std::optional(SmallTree{*std::move(page), scan.usage(), scan.root_id()}));
   });
 }
 

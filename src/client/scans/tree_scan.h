@@ -31,6 +31,7 @@ void ListLinks(ClientCore& core, std::string_view path, ResultCallback<TreeLinks
 struct SmallTree {
   EntryPage entries;  // With absolute paths.
   DiskUsage usage;    // Of all entries, whatever the filter.
+  EntryId root_id = 0;
 };
 
 // Reads the first page of a walk. Delivers nothing if further pages would follow.

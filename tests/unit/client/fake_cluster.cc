@@ -83,6 +83,12 @@ void FakeCluster::AddEntry(const std::string& path, Entry entry) {
                                                       GetBaseName(path));
 }
 
+void FakeCluster::RemoveEntry(const std::string& path) {
+  entries.erase(path);
+  children_[std::string(GetParentPath(path))].erase(
+      {HashName(kHashSeed, GetBaseName(path)), std::string(GetBaseName(path))});
+}
+
 size_t FakeCluster::CountAttempts(ShardId shard) const {
   return std::ranges::count(attempts, shard, &Attempt::shard);
 }

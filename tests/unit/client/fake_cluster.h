@@ -46,6 +46,7 @@ class FakeCluster {
   void PublishRoutes();
 
   void AddEntry(const std::string& path, Entry entry = {});
+  void RemoveEntry(const std::string& path);  // Keeps its descendants.
   size_t CountAttempts(ShardId shard) const;
 
   RouteTable true_routes{kHashSeed};

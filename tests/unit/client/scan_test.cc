@@ -88,23 +88,50 @@ TEST_F(ClientScanTest, WalkReturnsAbsolutePaths) {
 }
 
 TEST_F(ClientScanTest, WalkSkipsADirectoryThatWasRemoved) {
+  cluster_.script = [&](const auto& attempt, Reply&) {
+    if (attempt.path == "/d/sub" && cluster_.entries.contains("/d/sub"))
+      cluster_.RemoveEntry("/d/sub");
+    return false;
+  };
+  EXPECT_EQ(ReadNames(*client_->Walk("/d")).size(), kFileCount + 1);
+}
+
+TEST_F(ClientScanTest, WalkSkipsADirectoryWhoseParentWasRemovedOrThatWasReplaced) {
+  for (const bool is_replaced : {false, true}) {
+    for (const char* path : {"/t", "/t/a", "/t/a/b"})
+      cluster_.AddEntry(path, {.type = EntryType::kDirectory});
+    cluster_.script = [&](const auto& attempt, Reply& reply) {
+      if (attempt.path != "/t/a/b") return false;
+      cluster_.RemoveEntry(is_replaced ? "/t/a/b" : "/t/a");
+      if (is_replaced) cluster_.AddEntry("/t/a/b", {.type = EntryType::kDirectory});
+      reply.error = ErrorCode::kNotFound;
+      return true;
+    };
+    EXPECT_EQ(ReadNames(*client_->Walk("/t")), (std::set<std::string>{"/t/a", "/t/a/b"}));
+  }
+}
+
+// The root is away for some requests for the subdirectory, and back for each check.
+TEST_F(ClientScanTest, WalkCompletesADirectoryAfterItsRootHasReturned) {
+  for (const int away_count : {3, 20}) {
+    int miss_count = 0;
+    cluster_.script = [&](const auto& attempt, Reply& reply) {
+      if (attempt.path != "/d/sub" || ++miss_count > away_count) return false;
+      reply.error = ErrorCode::kNotFound;
+      return true;
+    };
+    EXPECT_TRUE(ReadNames(*client_->Walk("/d")).contains("/d/sub/f"));
+  }
+}
+
+TEST_F(ClientScanTest, DiskUsageFailsIfItsRootIsAwayForEachRequestOfADirectory) {
   cluster_.script = [](const auto& attempt, Reply& reply) {
     if (attempt.path != "/d/sub") return false;
     reply.error = ErrorCode::kNotFound;
     return true;
   };
-  EXPECT_EQ(ReadNames(*client_->Walk("/d")).size(), kFileCount + 1);
-}
-
-// The root is away for three requests for the subdirectory, and back for each check.
-TEST_F(ClientScanTest, WalkCompletesADirectoryAfterItsRootHasReturned) {
-  int miss_count = 0;
-  cluster_.script = [&](const auto& attempt, Reply& reply) {
-    if (attempt.path != "/d/sub" || ++miss_count > 3) return false;
-    reply.error = ErrorCode::kNotFound;
-    return true;
-  };
-  EXPECT_TRUE(ReadNames(*client_->Walk("/d")).contains("/d/sub/f"));
+  EXPECT_EQ(Await<Result<DiskUsage>>([&](auto done) { client_->GetDiskUsage("/d", done); }).code(),
+            ErrorCode::kNotFound);
 }
 
 TEST_F(ClientScanTest, DiskUsageSumsAllPages) {
