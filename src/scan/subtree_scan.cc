@@ -57,8 +57,11 @@ Result<std::optional<SmallTree>> ReadRootPage(Client& client, const std::string&
       });
 }
 
-// A read of a tree does not return the entry of its root. Lookups before and after it stand in.
-Result<bool> IsRootUnchanged(Client& client, const std::string& path, const Result<Entry>& root) {
+// A read of a tree does not return the entry of its root. Lookups before and after it stand in,
+// unless the read has found another directory. `read_root_id` is 0 if that is unknown.
+Result<bool> IsRootUnchanged(Client& client, const std::string& path, const Result<Entry>& root,
+                             EntryId read_root_id) {
+  if (root.ok() && read_root_id != 0 && read_root_id != root->id) return false;
   const Result<Entry> current = client.Lookup(path);
   if (IsMissing(current.status())) return false;
   RIDGEWAY_RETURN_IF_ERROR(current.status());
@@ -73,26 +76,39 @@ Result<std::optional<SmallTree>> TryReadSmallTree(Client& client, const std::str
   RIDGEWAY_RETURN_IF_ERROR(root.status());
   RIDGEWAY_ASSIGN_OR_RETURN(tree, ReadRootPage(client, path, *root, filter));
   if (!tree || !visits_root || !root->is_directory()) return std::move(tree);
-  RIDGEWAY_ASSIGN_OR_RETURN(is_unchanged, IsRootUnchanged(client, path, root));
+  RIDGEWAY_ASSIGN_OR_RETURN(is_unchanged, IsRootUnchanged(client, path, root, tree->root_id));
   if (!is_unchanged) return std::optional<SmallTree>();
   tree->entries.insert(tree->entries.begin(), {path, *root});
   return std::move(tree);
 }
 
+struct CutScan {
+  std::unique_ptr<ClusterCut> cut;
+  std::unique_ptr<CutWalker> walker;
+};
+
+Result<CutScan> BeginCutScan(Session& session, const std::string& path,
+                             const pb::ScanFilter& filter, bool includes_trash) {
+  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::BeginSubtree(session, path, includes_trash));
+  auto walker = std::make_unique<CutWalker>(*cut, filter);
+  walker->StartSubtree(/*includes_trash=*/filter.has_server());
+  return CutScan{std::move(cut), std::move(walker)};
+}
+
 // Visits the root directory, unless the cut has all shards and thus its entry.
-Result<std::unique_ptr<ClusterCut>> BeginCutWithRoot(Session& session, const std::string& path,
-                                                     const SubtreeVisitor& visitor) {
+Result<CutScan> BeginCutWithRoot(Session& session, const std::string& path,
+                                 const pb::ScanFilter& filter, const SubtreeVisitor& visitor) {
   constexpr int kMaxAttemptCount = 20;
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     const Result<Entry> root = client->Lookup(path);
-    RIDGEWAY_ASSIGN_OR_RETURN(cut,
-                              ClusterCut::BeginSubtree(session, path, /*includes_trash=*/false));
-    if (cut->pinned().shards.entry_shard() == 0) return std::move(cut);
-    RIDGEWAY_ASSIGN_OR_RETURN(is_unchanged, IsRootUnchanged(*client, path, root));
+    RIDGEWAY_ASSIGN_OR_RETURN(scan, BeginCutScan(session, path, filter, /*includes_trash=*/false));
+    if (scan.cut->pinned().shards.entry_shard() == 0) return std::move(scan);
+    RIDGEWAY_ASSIGN_OR_RETURN(root_id, scan.walker->ReadRootId());
+    RIDGEWAY_ASSIGN_OR_RETURN(is_unchanged, IsRootUnchanged(*client, path, root, root_id));
     if (!is_unchanged) continue;
     visitor.visit_entry(GetParentPath(path), GetBaseName(path), *root);
-    return std::move(cut);
+    return std::move(scan);
   }
   return Status(ErrorCode::kUnavailable,
                 fmt::format("{} was replaced or updated during each of {} attempts to scan it",
@@ -123,11 +139,11 @@ Result<std::optional<CutPage>> ReadNextPage(CutWalker& walker, PageSpool& spool)
 Result<bool> ScanCut(Session& session, const std::string& path, const pb::ScanFilter& filter,
                      const SubtreeVisitor& visitor, bool visits_root) {
   const BrokenPipeDeferral broken_pipe_deferral;
-  RIDGEWAY_ASSIGN_OR_RETURN(
-      cut, visits_root ? BeginCutWithRoot(session, path, visitor)
-                       : ClusterCut::BeginSubtree(session, path, filter.has_server()));
-  CutWalker walker(*cut, filter);
-  walker.StartSubtree(/*includes_trash=*/filter.has_server());
+  RIDGEWAY_ASSIGN_OR_RETURN(scan, visits_root
+                                      ? BeginCutWithRoot(session, path, filter, visitor)
+                                      : BeginCutScan(session, path, filter, filter.has_server()));
+  ClusterCut* const cut = scan.cut.get();
+  CutWalker& walker = *scan.walker;
   bool has_root = IsRootPath(path) || cut->pinned().shards.entry_shard() != 0;
   const auto visit_entry = [&](std::string_view directory, std::string_view name,
                                const Entry& entry) {

@@ -67,14 +67,19 @@ EntryId CutWalker::IndexPartitions() {
 
 void CutWalker::StartSubtree(bool includes_trash) {
   const std::string& root_path = cut_.pinned().subtree_path;
-  const EntryId root_id = IndexPartitions();
+  root_id_ = IndexPartitions();
   if (const ShardId entry_shard = cut_.pinned().shards.entry_shard(); entry_shard != 0) {
-    return root_id != 0 ? StartFragments(root_id, root_path)
-                        : PushRange(shards_.at(entry_shard), {.path = root_path});
+    return root_id_ != 0 ? StartFragments(root_id_, root_path)
+                         : PushRange(shards_.at(entry_shard), {.path = root_path});
   }
   expects_all_partitions_ = includes_trash && IsRootPath(root_path);
   if (!IsTrashPath(root_path)) StartFragments(kRootId, "/");
   if (includes_trash || IsTrashPath(root_path)) StartTrashRoots();
+}
+
+Result<EntryId> CutWalker::ReadRootId() {
+  if (root_id_ == 0) RIDGEWAY_RETURN_IF_ERROR(WaitForPage());
+  return root_id_;
 }
 
 void CutWalker::StartTrash() {
@@ -175,6 +180,7 @@ void CutWalker::AddPage(ShardWalk& walk, const ScanRange& range, pb::CutReply re
       error_ = MakeDamageError(range.path, "has a malformed page");
       return;
     }
+    if (item.kind == PageItem::Kind::kWalkRoot) root_id_ = item.cursor.directory_id;
     if (item.kind != PageItem::Kind::kContinuation) continue;
     if (item.text.empty()) page.hashes.last = item.cursor.hash;
     FollowContinuation(walk, range, GetContinuationRange(range, item));
@@ -194,10 +200,14 @@ void CutWalker::FollowContinuation(ShardWalk& walk, const ScanRange& range, Scan
   }
 }
 
-Result<std::optional<CutPage>> CutWalker::ReadPage() {
+Status CutWalker::WaitForPage() {
   RequestPages();
   while (error_.ok() && pages_.empty() && request_count_ > 0) cut_.WaitForReply();
-  RIDGEWAY_RETURN_IF_ERROR(error_);
+  return error_;
+}
+
+Result<std::optional<CutPage>> CutWalker::ReadPage() {
+  RIDGEWAY_RETURN_IF_ERROR(WaitForPage());
   if (!pages_.empty()) {
     std::optional<CutPage> page = std::move(pages_.front());
     pages_.pop_front();

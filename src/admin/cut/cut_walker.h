@@ -51,6 +51,10 @@ class CutWalker {
   // reachable. ReadPage fails with corruption if the partitions do not form one tree.
   void StartSubtree(bool includes_trash);
 
+  // After StartSubtree, for a cut with an entry shard. Returns the id of the directory that the cut
+  // has at the subtree's path, or 0 if a node of release 0.3.0 does not report it.
+  Result<EntryId> ReadRootId();
+
   // Instead of StartSubtree. Reads only the subtree's part of the trash, from a cut of all shards.
   void StartTrash();
 
@@ -89,6 +93,7 @@ class CutWalker {
   void ScheduleShard(ShardWalk& walk);
   static ClusterCut::Replica* ChooseReplica(ShardWalk& walk);
   void RequestPages();
+  Status WaitForPage();
   void AddPage(ShardWalk& walk, const ScanRange& range, pb::CutReply reply);
   void FollowContinuation(ShardWalk& walk, const ScanRange& range, ScanRange rest);
 
@@ -98,6 +103,7 @@ class CutWalker {
   std::map<ShardId, ShardWalk> shards_;
   std::deque<ShardWalk*> scheduled_shards_;  // Each has a range, and room for a request.
   std::map<EntryId, std::vector<const pb::Route*>> unstarted_partitions_;
+  EntryId root_id_ = 0;
   bool expects_all_partitions_ = false;
   const absl::flat_hash_set<EntryId>* boundary_ids_ = nullptr;
   std::vector<EntryId> reached_boundary_ids_;

@@ -174,6 +174,7 @@ Result<CutScanner> CutScanner::Create(pb::CutRequest request) {
   }
   CutScanner scanner;
   scanner.accepts_attributes_ = walk.accepts_attributes;
+  scanner.reports_directory_id_ = walk.cursor.directory_id == 0 && request.has_filter();
   scanner.path_ = walk.path;
   scanner.requested_range_ = {walk.cursor.hash, walk.cursor.last_hash};
   scanner.cursor_name_ = walk.cursor.name;
@@ -198,6 +199,7 @@ Result<pb::CutReply> CutScanner::ScanPage(const TreeImage& image) const {
                            *reply.mutable_continuations());
   }
   builder.FlushTotals();
+  if (reports_directory_id_) AppendPageWalkRoot(directory->id, *reply.mutable_continuations());
   // A backup of release 0.2.0 would turn each link into an empty file.
   if (builder.has_attributes() && !accepts_attributes_) {
     return Status(ErrorCode::kVersionMismatch,

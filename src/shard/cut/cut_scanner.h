@@ -25,6 +25,7 @@ class CutScanner {
 
   pb::CutRequest request_;
   bool accepts_attributes_ = false;
+  bool reports_directory_id_ = false;  // The request has none.
   std::string path_;
   HashRange requested_range_;
   std::string cursor_name_;

@@ -147,6 +147,40 @@ def test_du_is_exact_or_fails_while_its_root_is_renamed(cluster, client, directo
                 else json.loads(result.stdout)[0]["file_count"] == 5000)
 
 
+def test_export_has_the_root_of_its_own_files(cluster, client, directory):
+    modes = {"a": 0o755, "b": 0o700}
+    for name, mode in modes.items():
+        client.mkdir(f"{directory}/{name}", mode=mode)
+        client.create_many([f"{directory}/{name}/{name}{index}" for index in range(3000)])
+    path = f"{directory}/current"
+    stop_event = threading.Event()
+
+    def switch_directories():
+        while not stop_event.is_set():
+            for name in modes:
+                client.rename(f"{directory}/{name}", path)
+                stop_event.wait(0.005)
+                client.rename(path, f"{directory}/{name}")
+
+    exports = []
+
+    def collect_export():
+        result = cluster.run("export", path, expected_status=None)
+        if result.returncode == 0:
+            exports.append([json.loads(line) for line in result.stdout.splitlines()[:2]])
+        return len(exports) == 15
+
+    with ThreadPoolExecutor(1) as executor:
+        switches = executor.submit(switch_directories)
+        try:
+            wait_until(collect_export, "15 exports", 120)
+        finally:
+            stop_event.set()
+        switches.result()
+    for root, file in exports:
+        assert root["mode"] == modes[file["path"].rpartition("/")[2][0]]
+
+
 def test_find_matches_characters(cluster, client, directory):
     for name in ("café.tar", "猫.tar", "caf\udce9.tar"):
         client.create(f"{directory}/{name}".encode(errors="surrogateescape"))
