@@ -10,7 +10,8 @@ namespace ridgeway {
 
 // What the leader has learned about a write's participants before its transaction begins.
 struct ProbeResults {
-  // Set once a rename has passed its RenameProbe: what its directory inherits at the destination.
+  bool has_passed_rename_probe = false;
+  // What the renamed directory inherits at the destination, if the RenameProbe has learned that.
   std::optional<RestrictionList> inherited_restrictions;
   std::unique_ptr<SubtreeProbe> subtree_probe;
 };

@@ -39,7 +39,8 @@ void RenameProbe::StartProbe(const Request& request, const EntrySlot& source, Ca
                                                         const pb::ShardReply& reply) mutable {
     if (reply.outcome() != pb::ShardReply::FAILED) {
       probes_.erase(probe);
-      if (!reply.timed_out()) return done(ErrorCode::kOk, reply.quota().inherited_restrictions());
+      if (reply.has_quota()) return done(ErrorCode::kOk, reply.quota().inherited_restrictions());
+      if (!reply.timed_out()) return done(ErrorCode::kOk, std::nullopt);
       participants_.RecordTimeout(shard);
       return done(std::nullopt, {});
     }

@@ -17,8 +17,9 @@ class RenameProbe {
  public:
   // Gets the error of the rename, or kOk if it may succeed. Gets nothing if the source has changed
   // or the destination has not answered. With kOk, it also gets the restrictions that a directory
-  // would inherit.
-  using Callback = absl::AnyInvocable<void(std::optional<ErrorCode>, const RestrictionList&)>;
+  // would inherit, unless the destination runs release 0.3.0, which does not report them.
+  using Callback =
+      absl::AnyInvocable<void(std::optional<ErrorCode>, std::optional<RestrictionList>)>;
 
   RenameProbe(const ShardContext& context, ReadBarrier& read_barrier, ConflictQueue& conflicts,
               ParticipantMonitor& participants)

@@ -27,7 +27,7 @@ struct PendingWrite
   void MarkOverdue() { unlink(); }
 
   bool HasPassedRenameProbe() const {
-    return probe_results != nullptr && probe_results->inherited_restrictions.has_value();
+    return probe_results != nullptr && probe_results->has_passed_rename_probe;
   }
 
   ProbeResults& GetOrCreateProbeResults() {
