@@ -22,4 +22,21 @@ Once the cuts of a path have aborted for 1 s without a commit, their coordinator
 **Tests.** `ScansCancelNoHandover`, `ScansCancelNoHotSplit` and `ContinuousMigrationsStarveNoScan`.
 
 **What the fix broke.** A model as tester ran 6 to 12 loops of `admin migrate` at a round trip of 10 ms, beside 24 to 64 readers. 25 of 749 calls of `get_change_cursor` timed out, against none before, when a third as many migrations completed.
-By reading, each commit resets the path's series of aborts, so the other waiting cuts yield for another second. Keeping the priority for a while after a forced commit was not tried. The fix stays, because the former bug let a read-only credential stop the balancing.
+By reading, each commit resets the path's series of aborts, so the other waiting cuts yield for another second.
+
+**Second fix.** After the first commit with priority, the cuts of the path keep it for three times the yield time. In the simulator, 400 readers started within 20 s beside 12 loops of migrations, a tenth of them scans:
+
+| Variant | Readers served in 10 s | Median, s | Migrations |
+| --- | --- | --- | --- |
+| Never yield | 400 | 0.8 | 171 |
+| Priority for one commit, as before | 207 | 9.3 | 456 |
+| For 1 s | 397 | 2.2 | 356 |
+| For 2 s | 398 | 1.8 | 308 |
+| For 3 s: chosen | 396 to 400 | 1.4 to 1.5 | 265 to 280 |
+| That, and only a second commit ends a series | 400 | 1.3 to 1.5 | 267 to 271 |
+| Only two commits in a row, or as many as there were aborts | | | `ScansCancelNoHandover` fails |
+
+The variant with a second commit still lost 3 of 1,200 readers without scans, so the simpler one stays. The test is `ContinuousMigrationsAndManyReadersBothProgress`.
+
+**What remains.** Pins conflict with each other, and a retry is the youngest transaction again, so readers are not served in order. On real nodes and a host with a load of 64, 3 of 342 cursors still timed out beside 12 loops, against 11 of 310 before.
+A client could state how long it has waited, and skip the yield. That was not built: with many loops most retries would be old, and migrations would starve again.

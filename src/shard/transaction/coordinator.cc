@@ -91,15 +91,17 @@ void Coordinator::StartCut(uint64_t number, const pb::BeginCutRequest& request,
   const bool may_yield =
       (request.has_scan_owner() || request.keeps_no_image()) && !request.verifies_garbage();
   const bool yields_to_handovers =
-      may_yield && cut_priority_.ShouldYield(
-                       request.subtree_path(), context_.loop.Now(),
-                       kMinCutYieldTime + kHandoverCommitCount * commands_.commit_latency());
+      may_yield && cut_priority_.ShouldYield(request.subtree_path(), context_.loop.Now());
   transaction.preparation = std::make_unique<NamespacePreparation>(
       context_, transaction.id, request, yields_to_handovers, delegator_, writes_.participants(),
       [this, &transaction, may_yield, path = request.subtree_path(),
        has_all_shards = request.skipped_shards().empty() &&
                         request.subtree_path().empty()](const pb::Decide& decide) {
-        if (may_yield) cut_priority_.RecordDecision(path, decide.commit(), context_.loop.Now());
+        if (may_yield) {
+          cut_priority_.RecordDecision(
+              path, decide.commit(), context_.loop.Now(),
+              kMinCutYieldTime + kHandoverCommitCount * commands_.commit_latency());
+        }
         if (decide.commit() && has_all_shards) {
           const auto& cut = static_cast<const NamespacePreparation&>(*transaction.preparation);
           transaction.reply.set_change_cursor(cut.change_cursor().SerializeAsString());

@@ -132,6 +132,23 @@ class TransactionProgressTest : public testing::Test {
     test_.simulator().RunFor(1s);
   }
 
+  void StartMigrationLoops() {
+    constexpr ShardId kDirectoryCount = 12;
+    for (ShardId index = 0; index < kDirectoryCount; ++index)
+      test_.MkdirOnShard(fmt::format("/project/{}", index), 1 + index % Scenario::kShardCount);
+    test_.simulator().GetNetwork().GetConditions() = {.min_latency = 5ms, .max_latency = 6ms};
+    for (ShardId index = 0; index < kDirectoryCount; ++index) {
+      std::vector<pb::ControlRequest> requests(2);
+      for (ShardId step = 0; step < requests.size(); ++step) {
+        requests[step].mutable_migrate()->set_path(fmt::format("/project/{}", index));
+        requests[step].mutable_migrate()->set_destination(1 + (index + step + 1) %
+                                                                  Scenario::kShardCount);
+      }
+      StartRequestLoop(requests);
+    }
+    test_.simulator().RunFor(1s);
+  }
+
   void StopRequestLoops() {
     is_stopped_ = true;
     for (const Future& loop : request_loops_) EXPECT_EQ(test_.Wait(loop), kOk);
@@ -143,6 +160,14 @@ class TransactionProgressTest : public testing::Test {
       aborted_count += test_.FindLeaderState(shard)->counters.aborted_migrations();
     }
     return aborted_count;
+  }
+
+  uint64_t CountMigrations() {
+    uint64_t migration_count = 0;
+    for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+      migration_count += test_.FindLeaderState(shard)->counters.migrations();
+    }
+    return migration_count;
   }
 
   bool is_stopped_ = false;
@@ -318,26 +343,41 @@ TEST_F(TransactionProgressTest, ScansCancelNoHotSplit) {
 }
 
 TEST_F(TransactionProgressTest, ContinuousMigrationsStarveNoScan) {
-  constexpr ShardId kDirectoryCount = 12;
-  for (ShardId index = 0; index < kDirectoryCount; ++index)
-    test_.MkdirOnShard(fmt::format("/project/{}", index), 1 + index % Scenario::kShardCount);
-  test_.simulator().GetNetwork().GetConditions() = {.min_latency = 5ms, .max_latency = 6ms};
-  for (ShardId index = 0; index < kDirectoryCount; ++index) {
-    std::vector<pb::ControlRequest> requests(2);
-    for (ShardId step = 0; step < requests.size(); ++step) {
-      requests[step].mutable_migrate()->set_path(fmt::format("/project/{}", index));
-      requests[step].mutable_migrate()->set_destination(1 +
-                                                        (index + step + 1) % Scenario::kShardCount);
-    }
-    StartRequestLoop(requests);
-  }
-  test_.simulator().RunFor(1s);
+  StartMigrationLoops();
   for (int index = 0; index < 6; ++index) {
     const TimePoint start_time = test_.simulator().Now();
     EXPECT_EQ(test_.Wait(test_.StartControl(MakeScanRequest(index % 2 == 0 ? "/" : "/project"))),
               kOk);
     EXPECT_LT(test_.simulator().Now() - start_time, 5s);
   }
+  StopRequestLoops();
+}
+
+TEST_F(TransactionProgressTest, ContinuousMigrationsAndManyReadersBothProgress) {
+  for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+    pb::ControlRequest enable;
+    enable.mutable_relay()->set_shard(shard);
+    enable.mutable_relay()->mutable_request()->set_raise_change_feed_epoch(1);
+    ASSERT_EQ(test_.Wait(test_.StartControl(enable)), kOk);
+  }
+  StartMigrationLoops();
+  pb::ControlRequest cursor_request;
+  cursor_request.set_get_change_cursor(true);
+  const uint64_t initial_migration_count = CountMigrations();
+  std::vector<Future> reads(200);
+  for (size_t index = 0; index < reads.size(); ++index) {
+    test_.ReplaceClient();
+    const pb::ControlRequest request =
+        index % 10 == 0 ? MakeScanRequest("/project") : cursor_request;
+    reads[index] = test_.StartOnLoop([request](AsyncClient& client, const auto& done) {
+      SendControlRequest(client, request, 10s, [done](const auto& reply) { done(reply.code()); });
+    });
+    test_.simulator().RunFor(50ms);
+  }
+  EXPECT_GT(CountMigrations() - initial_migration_count, 60U);
+  // Cuts abort each other and are not served in order, so a few readers can still time out.
+  EXPECT_GE(std::ranges::count(reads, kOk, [&](const Future& read) { return test_.Wait(read); }),
+            190);
   StopRequestLoops();
 }
 
