@@ -20,6 +20,8 @@ namespace {
 
 // However many pages are open, the cluster is asked at most this often.
 constexpr Duration kMinRefreshInterval = 500ms;
+// From the start of a refresh. Readers for which there is no data wait this long for its result.
+constexpr Duration kMaxSharedWaitTime = 500ms;
 // Also covers the time for which the allocator keeps freed pages.
 constexpr Duration kIdleTimeout = 15s;
 // The data exists as a snapshot, as its JSON, and as the response that is being formatted.
@@ -131,12 +133,14 @@ std::optional<HttpResponse> Dashboard::Serve(const HttpRequest& request) {
                       "from `ridgeway status --json`\n"};
 }
 
-// Only one thread waits for the cluster, so the others stay free for /health and /metrics.
+// Only one thread waits long for the cluster, so the others stay free for /health and /metrics.
 HttpResponse Dashboard::ServeData(uint64_t after_sequence) {
   std::unique_lock lock(mutex_);
   if (!is_refreshing_ && std::chrono::steady_clock::now() >= refresh_time_ + kMinRefreshInterval) {
     RefreshSnapshot(lock);
   }
+  refresh_ended_.wait_until(lock, refresh_start_time_ + kMaxSharedWaitTime,
+                            [this] { return is_current_ || !is_refreshing_; });
   if (!is_current_)
     return {503, "the node has not joined the cluster, or its event loop is stalled\n"};
   return {200, AddEventsJson(snapshot_json_, events_, after_sequence), "application/json"};
@@ -149,10 +153,12 @@ void Dashboard::RefreshSnapshot(std::unique_lock<std::mutex>& lock) {
   if (memory_bytes_ == 0)
     memory_bytes_ = kCopyCount * std::min(max_partition_bytes_, kMaxFirstEstimateBytes);
   is_refreshing_ = true;
+  refresh_start_time_ = std::chrono::steady_clock::now();
   lock.unlock();
   std::optional<ClusterSnapshot> snapshot = source_(last_sequence);
   lock.lock();
   is_refreshing_ = false;
+  refresh_ended_.notify_all();
   refresh_time_ = std::chrono::steady_clock::now();
   is_current_ = snapshot.has_value();
   std::string().swap(snapshot_json_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -66,6 +67,8 @@ class Dashboard {
 
   std::mutex mutex_;
   bool is_refreshing_ = false;
+  std::condition_variable refresh_ended_;
+  TimePoint refresh_start_time_;
   TimePoint refresh_time_;
   bool is_current_ = false;  // The last refresh succeeded.
   std::string snapshot_json_;

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
+#include <semaphore>
+
 namespace ridgeway {
 namespace {
 
@@ -50,6 +53,50 @@ TEST(DashboardTest, ServesDataOnlyWithItsOwnToken) {
   EXPECT_EQ(get_status_code("Bearer 8" + get_token(dashboard).substr(1)), 403);
   dashboard.SetWallTime(100s);
   EXPECT_EQ(get_status_code("Bearer " + get_token(dashboard)), 403);
+}
+
+// Its first refresh lasts until `refresh_permit_` is released.
+class RefreshingDashboardTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    first_reader_ = StartReader();
+    refresh_started_.acquire();
+  }
+
+  std::future<int> StartReader() {
+    return std::async(std::launch::async, [this] {
+      const std::string url = Dashboard::BindUrl(
+          dashboard_.GetUrl(*Address::Parse("127.0.0.1:7001")), {.serial = 7, .expires_at_s = 100});
+      const std::string authorization = "Bearer " + url.substr(url.find('#') + 1);
+      HttpRequest request = MakeRequest("127.0.0.1:5000", "localhost");
+      request.authorization = authorization;
+      return dashboard_.Serve(request).value_or(HttpResponse{404}).status_code;
+    });
+  }
+
+  std::binary_semaphore refresh_started_{0};
+  std::binary_semaphore refresh_permit_{0};
+  Dashboard dashboard_{[this](uint64_t /*after_sequence*/) {
+                         refresh_started_.release();
+                         refresh_permit_.acquire();
+                         return ClusterSnapshot();
+                       },
+                       "secret"};
+  std::future<int> first_reader_;
+};
+
+TEST_F(RefreshingDashboardTest, SecondReaderGetsTheResultOfTheRefresh) {
+  std::future<int> second_reader = StartReader();
+  second_reader.wait_for(20ms);
+  refresh_permit_.release();
+  EXPECT_EQ(second_reader.get(), 200);
+  EXPECT_EQ(first_reader_.get(), 200);
+}
+
+TEST_F(RefreshingDashboardTest, StalledRefreshBlocksNoSecondThread) {
+  EXPECT_EQ(StartReader().get(), 503);
+  refresh_permit_.release();
+  EXPECT_EQ(first_reader_.get(), 200);
 }
 
 TEST(DashboardTest, UnmeasuredPartitionsShareTheRestOfTheShard) {
