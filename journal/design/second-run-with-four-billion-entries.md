@@ -76,7 +76,7 @@ A shard that has lost a replica cannot avoid such a host, since every read and w
 
 | Option | Result |
 | --- | --- |
-| The slow node hands over, and is then emptied | [Two open bugs prevent that.](../bugs/delayed-leader-cannot-hand-over.md) Run C had an attempt at one of them, and was worse than B. Other hosts were starved in it, so one run says little. It cannot help a shard with two replicas |
+| The slow node hands over, and is then emptied | [Two bugs, fixed since, prevented that.](../bugs/delayed-leader-cannot-hand-over.md) Run C had an attempt at one of them, and was worse than B. Other hosts were starved in it, so one run says little. It cannot help a shard with two replicas |
 | A retry budget for each node | Not built. A client sends a node one request in four seconds, so even one probe a second from each client multiplies its load. It needs a signal from the cluster, such as a node's mark in the map |
 | Transfers yield to `link_congested` too | Not built. Their guaranteed rate is what a host with three to five transfers already sent |
 | A larger least window for transfers | Not built, for the same reason as before: it adds traffic to the hosts that are the limit |

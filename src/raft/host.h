@@ -160,6 +160,9 @@ class Host {
   // still leads a group in which no other voter can.
   virtual void SetAvoidsLeadership(bool avoids) = 0;
 
+  // While set, the timeout of this node's handovers doubles whenever a target catches up too late.
+  virtual void SetHasLocalFault(bool has_fault) = 0;
+
   // For `duration`, each small message to `peer` travels as several datagrams. On a link that loses
   // many packets, TCP stalls for seconds.
   virtual void MarkLinkLossy(NodeId peer, Duration duration) = 0;

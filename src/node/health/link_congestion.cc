@@ -28,6 +28,7 @@ constexpr double kMinDrainLossRatio = 0.02;
 constexpr Duration kOverflowDelay = 300ms;
 constexpr Duration kMinPeakDelay = 20ms;
 constexpr Duration kMaxPeakDelay = 1s;
+constexpr Duration kMinLongRoundTrip = 400ms;  // Twice the timeout of a health probe.
 
 constexpr Duration kMaxSendInterval = 2s;
 // In seconds of the interval for each second.
@@ -43,6 +44,7 @@ constexpr Duration kMaxLosslessDelayDuration = 10s;
 }  // namespace
 
 uint64_t LinkCongestion::AddProbe(NodeId peer, TimePoint now) {
+  if (now > std::exchange(probed_at_, now) + kSampleLifetime) short_round_trip_time_ = now;
   std::deque<Probe>& probes = peers_[peer].probes;
   if (probes.size() == kMaxProbeCount) probes.pop_front();
   probes.push_back({++last_probe_id_, now});
@@ -66,6 +68,8 @@ void LinkCongestion::OnReply(NodeId peer_id, uint64_t probe_id, TimePoint now,
   loss_ratio_ *= 1 - kLossWeight;
   const Duration round_trip = now - probe->sent_at;
   peer.probes.erase(peer.probes.begin(), std::next(probe));
+  long_round_trip_ = round_trip - loop_delay >= kMinLongRoundTrip ? round_trip : Duration();
+  if (long_round_trip_ == 0ns) short_round_trip_time_ = now;
   peer.min_round_trip = std::min(peer.min_round_trip, round_trip);
   const Duration delay = std::max(round_trip - peer.min_round_trip - loop_delay, 0ns);
   mean_delay_ += (delay - mean_delay_) / 16;

@@ -37,6 +37,12 @@ class LinkCongestion {
   // True if the last reply was delayed, so that a queue may be forming.
   bool IsLastReplyDelayed(TimePoint now) const;
 
+  // Returns the last round trip if all since `start_time` have been long, and otherwise 0. Unlike
+  // the standing delay, it does not adapt to a route that has become longer.
+  Duration GetLongRoundTrip(TimePoint start_time) const {
+    return short_round_trip_time_ < start_time ? long_round_trip_ : Duration();
+  }
+
   // The last time at which IsActive was false.
   TimePoint uncongested_at() const { return uncongested_at_; }
 
@@ -59,7 +65,10 @@ class LinkCongestion {
   uint64_t last_probe_id_ = 0;
   std::deque<Duration> delays_;  // Of the latest replies.
   double loss_ratio_ = 0;        // A moving average.
+  TimePoint probed_at_;
   TimePoint replied_at_;
+  TimePoint short_round_trip_time_;  // Or that of the first probe after an idle period.
+  Duration long_round_trip_{};       // Of the last reply, or 0 if that was short.
   TimePoint updated_at_;
   TimePoint lossless_delay_since_;
   TimePoint random_loss_expiry_;  // A probe has found no queue although others were lost.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/coding.h"
@@ -21,6 +22,9 @@ constexpr uint64_t kMaxStatedDelayMs = 1000;
 constexpr int kNoticeCopyCount = 4;
 // The send interval would have relieved the link in this time, if clients had filled it.
 constexpr Duration kMaxReliefDuration = 10s;
+// A long delay counts as shared only if a third of the peers state a quarter of it.
+constexpr int kMaxSimilarDelayFactor = 4;
+constexpr size_t kSharingPeerDivisor = 3;
 
 Duration ReadDelay(ByteReader& reader) {
   return static_cast<int64_t>(std::min(reader.ReadVarint(), kMaxStatedDelayMs)) * 1ms;
@@ -29,9 +33,21 @@ Duration ReadDelay(ByteReader& reader) {
 }  // namespace
 
 bool LinkMonitor::IsCongestedByLoad() const {
-  return IsCongested() &&
-         (!peer_delay_expiries_.empty() ||
+  return IsCongested() && !HasLongDelayAlone() &&
+         (!peer_delays_.empty() ||
           dependencies_.loop.Now() < congestion_.uncongested_at() + kMaxReliefDuration);
+}
+
+// In a busy cluster, some peer nearly always has a short queue. That explains no long one.
+bool LinkMonitor::HasLongDelayAlone() const {
+  const Duration round_trip =
+      congestion_.GetLongRoundTrip(dependencies_.loop.Now() - kMaxReliefDuration);
+  if (round_trip == 0ns) return false;
+  const Duration min_similar_delay =
+      std::min<Duration>(round_trip, kMaxStatedDelayMs * 1ms) / kMaxSimilarDelayFactor;
+  const size_t similar_count = std::ranges::count_if(
+      peer_delays_, [&](const auto& item) { return item.second.delay >= min_similar_delay; });
+  return kSharingPeerDivisor * similar_count < dependencies_.get_replica_peers().size();
 }
 
 // The first round trips are measured at once, before a burst has built a queue.
@@ -65,8 +81,8 @@ void LinkMonitor::RunTick() {
   tick_lateness_ = std::max(now - next_tick_time_, 0ns);
   congestion_.Update(now);
   PublishResults();
-  absl::erase_if(peer_delay_expiries_, [&](const auto& item) {
-    if (now < item.second) return false;
+  absl::erase_if(peer_delays_, [&](const auto& item) {
+    if (now < item.second.expiry) return false;
     dependencies_.replicas.host().SetLinkDelay(item.first, 0ns);
     return true;
   });
@@ -76,7 +92,7 @@ void LinkMonitor::RunTick() {
     counted_since_ = now;
     ProbeNextPeer();
   }
-  if (now <= counted_since_ + kMaxProbeInterval || !peer_delay_expiries_.empty()) StartTimer();
+  if (now <= counted_since_ + kMaxProbeInterval || !peer_delays_.empty()) StartTimer();
 }
 
 void LinkMonitor::PublishResults() {
@@ -136,9 +152,9 @@ void LinkMonitor::HandleMessage(NodeId sender, std::string_view body) {
     congestion_.OnReply(sender, probe_id, now, GetLoopDelay() + peer_loop_delay);
   }
   if (delay > 0ns) {
-    peer_delay_expiries_[sender] = now + kPeerDelayLifetime;
+    peer_delays_[sender] = {delay, now + kPeerDelayLifetime};
     StartTimer();
-  } else if (peer_delay_expiries_.erase(sender) == 0) {
+  } else if (peer_delays_.erase(sender) == 0) {
     return;
   }
   dependencies_.replicas.host().SetLinkDelay(sender, delay);

@@ -43,6 +43,12 @@ class LinkMonitor {
 
   enum class MessageType : uint8_t { kProbe, kReply, kNotice };
 
+  struct PeerDelay {
+    Duration delay;
+    TimePoint expiry;
+  };
+
+  bool HasLongDelayAlone() const;
   void StartIfBusy();
   void StartTimer();
   Duration GetLoopDelay() const;
@@ -59,8 +65,8 @@ class LinkMonitor {
   TimePoint next_tick_time_;
   Duration tick_lateness_{};  // Of the last tick.
   Duration published_send_interval_{};
-  Duration announced_delay_{};                              // To all peers.
-  absl::btree_map<NodeId, TimePoint> peer_delay_expiries_;  // Of the peers that state a delay.
+  Duration announced_delay_{};                      // To all peers.
+  absl::btree_map<NodeId, PeerDelay> peer_delays_;  // Of the peers that state a delay.
   Timer timer_{dependencies_.loop};
 };
 

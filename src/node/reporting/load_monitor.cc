@@ -156,6 +156,7 @@ void LoadMonitor::SetFault(pb::NodeFault fault, bool is_local, bool avoids_leade
   load_.set_fault(fault);
   load_.set_is_fault_local(is_local);
   is_unhealthy_ = avoids_leadership;
+  replicas_.host().SetHasLocalFault(is_local);
   UpdateLeadershipAvoidance();
 }
 

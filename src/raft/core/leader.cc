@@ -8,8 +8,9 @@ namespace ridgeway::raft {
 namespace {
 
 constexpr int kMinimalQuorumTimeoutFactor = 8;
-constexpr int kOutageTimeoutFactor = 2;         // See DetectPossibleRollback.
-constexpr Duration kMaxTransferAllowance = 3s;  // A transfer holds all commands.
+constexpr int kOutageTimeoutFactor = 2;              // See DetectPossibleRollback.
+constexpr Duration kMaxTransferAllowance = 3s;       // A transfer holds all commands.
+constexpr Duration kCatchUpAllowanceLifetime = 10s;  // After the deadline of the last transfer.
 
 }  // namespace
 
@@ -71,8 +72,15 @@ void Leader::TransferLeadership(NodeId target) {
       target == kNoNode ? FindBestTransferTarget() : replicator_.FindFollower(target);
   if (follower == nullptr || !IsTransferTarget(*follower)) return;
   transfer_target_ = follower->node;
-  transfer_deadline_ = state_.environment.Now() + state_.options.election_timeout / 2 +
-                       std::min(state_.GetSyncAllowance(), kMaxTransferAllowance);
+  // Only a transfer that must succeed gets more time. In a burst, the others had better time out.
+  const TimePoint now = state_.environment.Now();
+  if (!(must_leave_ || state_.conditions.has_local_fault) ||
+      now >= transfer_deadline_ + kCatchUpAllowanceLifetime) {
+    catch_up_allowance_ = {};
+  }
+  transfer_deadline_ =
+      now + state_.options.election_timeout / 2 +
+      std::min(state_.GetSyncAllowance() + catch_up_allowance_, kMaxTransferAllowance);
   is_timeout_now_sent_ = false;
 }
 
@@ -261,6 +269,10 @@ void Leader::AdvanceTransfer() {
   if (state_.environment.Now() >= transfer_deadline_) {
     RIDGEWAY_COVER("raft.transfer_aborted");
     transfer_target_ = kNoNode;
+    if (!is_timeout_now_sent_) {
+      catch_up_allowance_ = std::min(2 * catch_up_allowance_ + state_.options.election_timeout / 2,
+                                     kMaxTransferAllowance);
+    }
     const std::string commands = std::exchange(held_commands_, {});
     for (ByteReader reader(commands); !reader.empty();) Propose(reader.ReadBytes());
     return;

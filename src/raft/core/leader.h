@@ -86,7 +86,8 @@ class Leader {
   NodeId transfer_target_ = kNoNode;
   TimePoint transfer_deadline_;
   bool is_timeout_now_sent_ = false;
-  std::string held_commands_;  // Each with a length prefix.
+  Duration catch_up_allowance_{};  // Grows with each transfer whose target catches up too late.
+  std::string held_commands_;      // Each with a length prefix.
 };
 
 }  // namespace ridgeway::raft

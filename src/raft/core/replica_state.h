@@ -34,6 +34,7 @@ struct Conditions {
   bool is_disk_full = false;  // Its last space is for the entries that cannot commit without it.
   bool is_append_buffer_full = false;  // The owner drops appends until the stalled disk syncs.
   bool avoids_leadership = false;      // Clients cannot reach this node, or it lacks CPU time.
+  bool has_local_fault = false;        // See Host::SetHasLocalFault.
   bool declines_transfers = false;     // Also if a full disk would delay the election.
   bool is_read_batch_open = false;     // More reads may join, so only retries are sent.
   bool is_append_batch_open = false;   // More proposals may join, so small appends wait.

@@ -59,6 +59,7 @@ class HostContext {
 
   bool is_stopping = false;
   bool avoids_leadership = false;
+  bool has_local_fault = false;
   bool is_disk_stalled = false;
   bool is_disk_slow = false;  // A recent sync took half of Options::disk_stall_timeout.
   TimePoint suspicion_time;   // See Conditions.

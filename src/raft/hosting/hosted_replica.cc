@@ -266,6 +266,7 @@ void HostedReplica::UpdateConditions() {
   conditions.is_disk_full = GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
   conditions.avoids_leadership = GetHost().avoids_leadership || conditions.is_state_mismatched ||
                                  GetHost().loop.Now() < avoids_leadership_until_;
+  conditions.has_local_fault = GetHost().has_local_fault;
   conditions.declines_transfers = conditions.avoids_leadership || conditions.is_disk_full;
   conditions.is_disk_slow = GetHost().is_disk_slow;
   conditions.suspicion_time = GetHost().suspicion_time;

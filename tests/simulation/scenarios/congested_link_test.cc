@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/coverage.h"
 #include "simulation/scenarios/open_loop_load.h"
@@ -113,7 +112,7 @@ TEST_F(CongestedLinkTest, BurstOnOneLinkDeposesNoLeader) {
 }
 
 // As on a host that is too slow for its packets, in a cluster whose other hosts have short queues.
-TEST_F(CongestedLinkTest, KnownIssueNodeWithAFarLongerQueueThanItsPeersHandsOver) {
+TEST_F(CongestedLinkTest, NodeWithAFarLongerQueueThanItsPeersHandsOver) {
   constexpr double kLowRate = 3000;
   OpenLoopLoad load(test_, 200);
   load.OfferRequests(start_request_, kLowRate, 1500ms);
@@ -126,8 +125,7 @@ TEST_F(CongestedLinkTest, KnownIssueNodeWithAFarLongerQueueThanItsPeersHandsOver
     }
     load.OfferRequests(start_request_, kLowRate, 500ms);
   }
-  const size_t leader_index = test_.GetLeaderIndex(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(leader_index, slow_index), "slow_index");
+  EXPECT_NE(test_.GetLeaderIndex(2), slow_index);
   for (size_t index = 0; index < kNodeCount; ++index) {
     network_.SetInboundDelay(test_.cluster().GetMachine(index).GetAddress(), 0ms);
   }

@@ -40,6 +40,21 @@ TEST_F(SlowSyncTest, LeaderHandsOverDuringWrites) {
   EXPECT_EQ(cluster.FindGroup(leader, kGroup), nullptr);
 }
 
+TEST_F(SlowSyncTest, LeaderWithALongRoundTripLeavesDuringWrites) {
+  for (Duration delay = 50ms; delay <= 400ms; delay += 50ms) {
+    cluster.GetNetwork().SetInboundDelay(cluster.GetAddress(1), delay);
+    RunFor(500ms);
+  }
+  ASSERT_EQ(cluster.FindLeader(kGroup), 1);
+  for (int count = 0; count < 1000 && cluster.FindLeader(kGroup) == 1; ++count) {
+    cluster.FindStateMachine(1, kGroup)->Propose(cluster.MakeCommand());
+    cluster.FindGroup(1, kGroup)->StepTowardVoters({2, 3, 4}, {});
+    RunFor(10ms);
+  }
+  EXPECT_NE(cluster.FindLeader(kGroup), 1);
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
+}
+
 TEST_F(SlowSyncTest, FailoverTakesOneTerm) {
   SlowDownDisks(300ms);
   const NodeId leader = cluster.FindLeader(kGroup);
