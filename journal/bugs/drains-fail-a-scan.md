@@ -19,3 +19,5 @@ The fourth yielded only to repairs of the same shard. A model as tester showed t
 **Not covered.** Moves other than drains, the cuts of `backup` and `admin check`, and shards with one replica.
 
 **Test.** `test_export_with_a_stalled_reader_survives_the_drain_of_all_replicas`, `ScanReplicaGuardTest`.
+
+**A later review,** by a model, found that a destination stayed marked as stalled for 10 minutes after it had caught up, during which no drain was deferred. The mark now ends when it is a voter (`DestinationThatHasCaughtUpNeedsNoRepair`).

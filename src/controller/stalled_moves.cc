@@ -35,8 +35,11 @@ void StalledMoves::UpdateMoves(TimePoint now, const PlacementGroup& group, Group
     if (moves.stall_times.insert_or_assign(node, now).second) ++moves.stall_count;
   }
   moves.start_times = std::move(start_times);
-  std::erase_if(moves.stall_times,
-                [now](const auto& stall) { return now >= stall.second + kStallLifetime; });
+  std::erase_if(moves.stall_times, [&](const auto& stall) {
+    const bool has_caught_up = absl::c_linear_search(group.target_voters, stall.first) &&
+                               absl::c_linear_search(group.voters, stall.first);
+    return has_caught_up || now >= stall.second + kStallLifetime;
+  });
   if (group.voters == group.target_voters) moves.stall_count = 0;
 }
 

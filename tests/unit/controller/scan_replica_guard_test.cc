@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "controller/stalled_moves.h"
+
 namespace ridgeway {
 namespace {
 
@@ -41,6 +43,20 @@ TEST(ScanReplicaGuardTest, DefersOnlyADrain) {
 
 TEST(ScanReplicaGuardTest, DefersNothingWhileAnotherShardNeedsARebuild) {
   EXPECT_FALSE(IsMoveDeferred(pb::NodeRecord::DRAINING, {5}));
+}
+
+TEST(StalledMovesTest, DestinationThatHasCaughtUpNeedsNoRepair) {
+  StalledMoves moves;
+  const auto list_stalled_nodes = [&](Duration time, std::vector<NodeId> voters) {
+    PlacementInput input;
+    input.groups = {{.id = 1, .target_voters = {1, 2, 4}, .voters = std::move(voters)}};
+    input.groups[0].has_leader = true;
+    moves.MarkStalledNodes(TimePoint(time), input);
+    return input.groups[0].stalled_nodes;
+  };
+  EXPECT_TRUE(list_stalled_nodes(0s, {1, 2, 3}).empty());
+  EXPECT_EQ(list_stalled_nodes(30s, {1, 2, 3}), std::vector<NodeId>{4});
+  EXPECT_TRUE(list_stalled_nodes(31s, {1, 2, 4}).empty());
 }
 
 }  // namespace
