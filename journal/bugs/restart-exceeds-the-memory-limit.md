@@ -27,5 +27,5 @@ replicas only. Combination seed 86 showed replicas that differed. That function 
 Below feature version 7, the queue keeps its former records.
 
 **What the fix broke.** In CI, `test_update_to_wider_locations_is_refused_at_the_memory_limit` restarted a node with a limit of 16 MiB. The process alone had 21, so it suspended the replay of a state of 170 KB for good, and kept no limit by that.
-A limit of at most twice the process's own size now stops neither a start nor a required replay.
-That is 64 MiB. A model's review found it broader than necessary; it stays, since limits are tested from 128 MiB.
+A limit of at most 64 MiB, twice the process's own size, then stopped neither a start nor a required replay. A model's review found that too broad: such a node loaded snapshots of any size.
+For these two checks, a lower limit now counts as 64 MiB. `test_restart_with_a_limit_below_the_snapshots_is_refused` also tries 16.

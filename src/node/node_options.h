@@ -41,9 +41,12 @@ struct NodeOptions {
   std::string failure_domain;
   FeatureVersionRange feature_versions;  // Tests change it, to act as another release.
   pb::NodeProcess process;
-  uint64_t memory_limit_bytes = 0;       // 0: no limit.
-  uint64_t memory_reserve_bytes = 0;     // Counts against the limit as if it were resident.
-  uint64_t process_memory_bytes = 0;     // The resident size without states, in a catch-up.
+  uint64_t memory_limit_bytes = 0;    // 0: no limit.
+  uint64_t memory_reserve_bytes = 0;  // Counts against the limit as if it were resident.
+  uint64_t process_memory_bytes = 0;  // The resident size without states, in a catch-up.
+  // A start and a required replay may use this much despite a lower limit, most of which the
+  // process alone may take.
+  uint64_t min_replay_limit_bytes = 0;
   uint64_t max_retry_bytes = 1 << 30;    // Of the retry tables of all replicas together.
   size_t max_warm_connection_count = 0;  // See ConnectionWarmer.
   Duration replacement_delay = 20s;

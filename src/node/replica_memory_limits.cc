@@ -46,9 +46,8 @@ bool HasTreeCopy(const LocalReplicas::Member& member) {
   return member.replica != nullptr && member.replica->state().name_space.tree().HasCopy();
 }
 
-// The process alone may take most or all of a smaller limit, which then justifies no lost shard.
-bool IsLimitEnforceable(const NodeOptions& options) {
-  return options.memory_limit_bytes > 2 * options.process_memory_bytes;
+uint64_t GetReplayLimitBytes(const NodeOptions& options) {
+  return std::max(options.memory_limit_bytes, options.min_replay_limit_bytes);
 }
 
 }  // namespace
@@ -112,9 +111,9 @@ void LimitStateGrowth(const LocalReplicas& replicas, const NodeOptions& options,
                       int64_t headroom_bytes, uint64_t committed_bytes) {
   const uint64_t limit_bytes = options.memory_limit_bytes;
   const int64_t share_count = CountMemoryShares(replicas);
-  const auto overdraft_bytes =
-      static_cast<int64_t>(std::max(kReplayCeilingFraction * limit_bytes - committed_bytes, 0.0) /
-                           kHeadroomDivisor / share_count);
+  const auto overdraft_bytes = static_cast<int64_t>(
+      std::max(kReplayCeilingFraction * GetReplayLimitBytes(options) - committed_bytes, 0.0) /
+      kHeadroomDivisor / share_count);
   const auto min_bytes = static_cast<int64_t>(kMinAllowanceFraction * limit_bytes) / share_count;
   for (const auto& [id, member] : replicas.members()) {
     if (!member->context) continue;
@@ -123,8 +122,7 @@ void LimitStateGrowth(const LocalReplicas& replicas, const NodeOptions& options,
                           ? std::max(headroom_bytes / kHeadroomDivisor / share_count, min_bytes)
                           : std::min(allowance_bytes, min_bytes);
     member->context->min_state_allowance_bytes =
-        IsLimitEnforceable(options) ? std::min<int64_t>(allowance_bytes, 0) - overdraft_bytes
-                                    : INT64_MIN;
+        std::min<int64_t>(allowance_bytes, 0) - overdraft_bytes;
   }
 }
 
@@ -133,7 +131,7 @@ void LimitStateGrowth(const LocalReplicas& replicas, const NodeOptions& options,
 Status CheckSnapshotsFitMemory(const NodeOptions& options, uint64_t snapshot_bytes) {
   const uint64_t limit_bytes = options.memory_limit_bytes;
   const uint64_t process_bytes = std::min(options.process_memory_bytes, limit_bytes / 4);
-  if (!IsLimitEnforceable(options) || snapshot_bytes + process_bytes <= limit_bytes) return {};
+  if (limit_bytes == 0 || snapshot_bytes + process_bytes <= GetReplayLimitBytes(options)) return {};
   const auto to_mib = [](double byte_count) { return std::ceil(byte_count / (1 << 20)); };
   return MakeArgumentError(
       "memory_limit_mib: the limit of {:.0f} MiB is too low to load this node's snapshots of "

@@ -198,11 +198,13 @@ def test_restart_with_a_limit_below_the_snapshots_is_refused(create_cluster):
             workload.create_files(FILES_PER_DIRECTORY, workload.generate_locations(48))
     usage = cluster.run_json("du", "/")
     cluster.stop_nodes(1)
-    set_memory_limit(cluster, MEMORY_LIMIT_MIB)
-    result = cluster.run("cluster", "start", "--directory", cluster.directory, expected_status=None)
-    assert result.returncode != 0
-    limit_mib = int(re.search(r"too low to load .* set it to at least (\d+)", result.stderr)[1])
-    assert limit_mib > MEMORY_LIMIT_MIB
+    for low_limit_mib in (16, MEMORY_LIMIT_MIB):
+        set_memory_limit(cluster, low_limit_mib)
+        result = cluster.run("cluster", "start", "--directory", cluster.directory,
+                             expected_status=None)
+        assert result.returncode != 0
+        limit_mib = int(re.search(r"too low to load .* set it to at least (\d+)", result.stderr)[1])
+        assert limit_mib > MEMORY_LIMIT_MIB
     set_memory_limit(cluster, 2 * limit_mib)  # The log has further entries.
     cluster.start()
     assert cluster.run_json("du", "/") == usage
