@@ -52,9 +52,11 @@ bool ObjectStore::IsWithinDelay(const Object& object) const {
 void ObjectStore::RecordDuplicate(EntryId id, const EntryView& entry, ObjectId object_id,
                                   bool is_new) {
   Object& object = objects_[object_id];
-  if (std::exchange(object.was_owned, true))
-    object.is_reused |=
-        !entry.is_shared || !HasOtherMarkedFile(object_id, id, /*counts_orphans=*/false);
+  // `owners` lacks the files of this commit, in which a restore may create several with one object.
+  if (std::exchange(object.was_owned, true)) {
+    object.is_reused |= !entry.is_shared || object.owners.empty() ||
+                        !HasOtherMarkedFile(object_id, id, /*counts_orphans=*/false);
+  }
   const bool is_unguarded =
       is_new && GetBaseName(entry.path).starts_with(kDuplicatePrefix) &&
       duplicate_names_.emplace(GetBaseName(entry.path), id).first->second == id;
