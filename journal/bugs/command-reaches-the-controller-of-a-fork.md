@@ -14,3 +14,5 @@ A check on the caller's side would need a detected conflict, and the first comma
 **Cost.** Up to 2 KB in a command. A node with the map of an abandoned history forwards no command until it has adopted the other. A fork that runs 0.3.0 ignores the field.
 
 **Test.** `NoCommandThroughAnIntactNodeReachesTheControllerOfTheFork`.
+
+**The error.** A command through a node with the abandoned map then failed without naming the conflict. A node that knows of one now adds it to each `unavailable` of a control request (`FailedCommandThroughANodeWithTheLostMapNamesTheConflict`).

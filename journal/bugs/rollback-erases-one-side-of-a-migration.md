@@ -13,11 +13,12 @@ Found by a model as tester.
 **Fix.** The controller [audits the owners](../design/disputed-directories.md) after a conflict, and the nodes refuse calls to a directory on which the shards disagree. `recover-shard` takes a shard of such a dispute offline without a new incarnation, and reconciles it.
 A new shard continues the group of an abandoned history if that may have entries, and otherwise starts in a later incarnation.
 
-The fix found four more faults:
+The fix found five more faults:
 
 - **The former repair lost entries.** Both histories issue the same ids, and a reconciliation removes each entry whose id another shard has. So a file that was created since the rollback was removed as the duplicate of an unrelated one, in any directory of the shard. An update was lost likewise. Such entries now get new ids.
 - Three places took an incarnation of 0 to mean that a shard had never been offline. One would have omitted the offline state from snapshots, and one would have advanced the issue time by five minutes.
 - `recover-shard` refused a shard whose answering majority included a voter without a log, and could not revoke a voter that only the abandoned history had admitted.
+- `recover-shard` could choose a learner over a voter with the same log, and then demanded `--accept-freed-data`.
 - `recover-shard` probed the address `[::]:0` for a peer whose address was unknown.
 
 **Open.** Both owners serve until a node reports the conflict and the controller has had two rounds. The audit does not compare entries, so a lost rename of a file between two shards leaves it at both paths or at none; `admin check` finds the first.

@@ -20,6 +20,12 @@ std::pair<uint64_t, uint64_t> GetLastPosition(const pb::ReplicaProbe& probe) {
   return {probe.replica().last_term(), probe.replica().last_index()};
 }
 
+// A learner can have the same log as a voter, for which alone the delivery of garbage has waited.
+auto RankSurvivor(const pb::ReplicaProbe& probe) {
+  return std::pair(GetLastPosition(probe),
+                   std::ranges::count(probe.replica().voters(), probe.node()) > 0);
+}
+
 template <typename Projection>
 const pb::ReplicaProbe& FindMaximum(const ProbesByNode& probes, Projection project) {
   RIDGEWAY_CHECK(!probes.empty());
@@ -112,7 +118,7 @@ bool IsMapConfirmed(GroupId group, const pb::ReplicaProbe& survivor, const Probe
 Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode& probes,
                                               bool allows_empty) {
   const pb::ReplicaProbe& newest_map = FindMaximum(probes, &pb::ReplicaProbe::map_version);
-  const pb::ReplicaProbe& survivor = FindMaximum(probes, GetLastPosition);
+  const pb::ReplicaProbe& survivor = FindMaximum(probes, RankSurvivor);
   std::set<NodeId> members(newest_map.replica_nodes().begin(), newest_map.replica_nodes().end());
   // An earlier membership of the survivor may name nodes that have left the group since.
   const bool has_newest_membership =

@@ -436,8 +436,12 @@ void ControlService::ForwardToController(const pb::ControlRequest& request, Dura
 
 void ControlService::Respond(const ClientOrigin& origin, uint64_t request_id,
                              const Result<pb::ControlReply>& result) {
-  const std::string payload =
+  std::string payload =
       result.ok() ? SerializeReply(*result, *origin.principal) : result.status().message();
+  if (result.code() == ErrorCode::kUnavailable &&
+      !dependencies_.map_relay.fork_detector().ListConflictingAddresses().empty()) {
+    payload += " (its cluster map conflicts with that of other nodes; see `ridgeway status`)";
+  }
   if (payload.size() > kMaxPayloadBytes) {
     return Respond(origin, request_id,
                    MakeArgumentError("the reply has {} bytes; the limit is {}", payload.size(),

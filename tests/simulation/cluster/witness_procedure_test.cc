@@ -178,6 +178,17 @@ TEST_P(WitnessProcedureTest, StatusListsOnlyTheNodesOfTheOtherSide) {
   }
 }
 
+TEST_P(WitnessProcedureTest, FailedCommandThroughANodeWithTheLostMapNamesTheConflict) {
+  LoseMapChanges(2, /*are_others_running=*/true);
+  StartNodes(fork_indexes_);
+  StartNodes(other_indexes_);
+  StartWitness();
+  pb::ControlRequest request;
+  request.mutable_set_balancer()->set_enabled(false);
+  EXPECT_THAT(cluster_->ControlAt(other_indexes_[0], request).status().message(),
+              HasSubstr("cluster map conflicts"));
+}
+
 TEST_P(WitnessProcedureTest, StatusCountsTheLeaderOfAnIntactShardOnANodeWithTheOtherMap) {
   LoseMapChanges(2, /*are_others_running=*/true);
   StartNodes(fork_indexes_);

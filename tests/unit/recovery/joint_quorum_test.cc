@@ -28,5 +28,20 @@ TEST(JointQuorumTest, RecoveryIsRefusedExactlyWhileAQuorumAnswers) {
   EXPECT_EQ(SelectSurvivorAmong({3, 4}), ErrorCode::kOk);
 }
 
+TEST(JointQuorumTest, VoterIsPreferredToALearnerWithTheSameLog) {
+  ProbesByNode probes;
+  for (const NodeId node : {1, 2}) {
+    probes[node].set_node(node);
+    pb::ReplicaProbe::Replica& replica = *probes[node].mutable_replica();
+    replica.set_has_state(true);
+    replica.set_last_index(1);
+    for (const NodeId voter : {2, 3, 4}) replica.add_voters(voter);
+  }
+  const auto request = SelectSurvivor(kFirstShard, probes, /*allows_empty=*/false);
+  ASSERT_TRUE(request.ok());
+  EXPECT_EQ(request->node(), 2);
+  EXPECT_FALSE(request->is_former_voter());
+}
+
 }  // namespace
 }  // namespace ridgeway::recovery
