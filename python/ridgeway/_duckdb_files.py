@@ -13,6 +13,7 @@ import errno
 import sys
 import threading
 import weakref
+from typing import Any
 
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
@@ -28,7 +29,8 @@ _ZSTD_CLOSE_SYMBOL = b"6duckdb17ZstdStreamWrapper5Close"
 _GZIP_TRAILER_BYTES = 8
 _ZSTD_OUTPUT_BUFFER_BYTES = 128 << 10  # The end of a frame continues only after a full buffer.
 
-_thread_state = threading.local()
+# By thread. A native thread can lose its threading.local after each call into Python.
+_last_readers: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 
 
 def is_called_by_duckdb() -> bool:
@@ -47,16 +49,16 @@ def is_last_compressed_write(byte_count: int) -> bool:
 
 
 def record_reader(reader: AbstractBufferedFile) -> None:
-    """Remembers the last file that this thread has opened, for one call of check_reader_size."""
-    _thread_state.reader = weakref.ref(reader)
+    """Remembers the last file that this thread has opened, for check_reader_size."""
+    _last_readers[threading.get_ident()] = reader
 
 
 def check_reader_size(file_system: AbstractFileSystem, path: str, size: int) -> None:
     """Raises if DuckDB would take `size` for that of another version, and might read a prefix."""
-    reference = vars(_thread_state).pop("reader", None)
-    reader = reference() if reference is not None else None
+    reader = _last_readers.get(threading.get_ident())
     if (reader is not None and reader.size != size and not reader.closed
             and reader.fs is file_system and reader.path == file_system._strip_protocol(path)
             and is_called_by_duckdb()):
+        _last_readers.pop(threading.get_ident(), None)  # It may stay open after its query.
         raise OSError(errno.ESTALE, f"the file's size has changed from {reader.size} to {size} "
                       "bytes since DuckDB opened it; repeat the query", path)

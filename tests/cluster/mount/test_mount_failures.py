@@ -497,10 +497,12 @@ def test_read_succeeds_after_an_append_that_follows_a_refused_one(mount, client,
         refused = open(path, "ab", 0)
         refused.write(b"refused " * 10)
         with refuse_commits(client, directory), expect_errno(errno.EROFS):
-            refused.close()
+            os.fsync(refused.fileno())
         appender.write(b"last")
-        # Only a read-ahead is repeated, and the append can leave a page that would prevent one.
-        os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        # It waits until the append's page is invalidated. That page would prevent a read-ahead,
+        # and the kernel repeats no other read.
+        with expect_errno(errno.EROFS):
+            refused.close()
         if changes_owner:
             os.fchown(appender.fileno(), -1, os.getegid())
         assert os.pread(reader.fileno(), 20, 0) == b"first last"
