@@ -259,14 +259,14 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
         child_id = item.entry.id;
     }
     if (child_id == 0) return is_complete ? Status() : StartCheck(std::move(range));
-    range.ancestor_path_bytes = JoinPath(GetAncestorPath(range), name).size();
-    range.ancestor_id = child_id;
-    if (range.ancestor_path_bytes == range.path.size()) {
-      if (child_id != range.directory_id) return Status();
-      // A rename takes as long as a request, so a fixed sequence could miss the directory forever.
-      if (range.miss_count > 1 && core_.loop().GenerateRandom() % 2 == 0)
-        return StartCheck(std::move(range));
-      range.ancestor_path_bytes = 0;
+    const size_t child_path_bytes = JoinPath(GetAncestorPath(range), name).size();
+    const bool is_last_level = child_path_bytes == range.path.size();
+    if (is_last_level && child_id != range.directory_id) return Status();
+    // A rename takes as long as a request, so a fixed sequence could see the child in each check
+    // and miss it in each next request. After a second miss, a check is thus repeated at random.
+    if (range.miss_count == 1 || core_.loop().GenerateRandom() % 2 == 0) {
+      range.ancestor_path_bytes = is_last_level ? 0 : child_path_bytes;
+      range.ancestor_id = child_id;
     }
     frontier_.PushRange(std::move(range));
     return Status();

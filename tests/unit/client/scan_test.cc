@@ -111,6 +111,26 @@ TEST_F(ClientScanTest, WalkSkipsADirectoryWhoseParentWasRemovedOrThatWasReplaced
   }
 }
 
+// /t/a is away for every second request, starting with the one for /t/a/b.
+TEST_F(ClientScanTest, WalkEndsWhileASubdirectoryIsRenamedInStepWithItsRequests) {
+  for (const char* path : {"/t", "/t/a", "/t/a/b"})
+    cluster_.AddEntry(path, {.type = EntryType::kDirectory});
+  const Entry directory = cluster_.entries["/t/a"];
+  bool has_started = false;
+  bool is_away = false;
+  cluster_.script = [&](const auto& attempt, Reply& reply) {
+    has_started |= attempt.path == "/t/a/b";
+    if (!has_started) return false;
+    is_away = !is_away;
+    is_away ? cluster_.RemoveEntry("/t/a") : cluster_.AddEntry("/t/a", directory);
+    if (!is_away) cluster_.entries["/t/a"] = directory;  // Restores its id.
+    if (!is_away || attempt.path == "/t") return false;
+    reply.error = ErrorCode::kNotFound;
+    return true;
+  };
+  EXPECT_TRUE(Await<Result<DiskUsage>>([&](auto done) { client_->GetDiskUsage("/t", done); }).ok());
+}
+
 // The root is away for some requests for the subdirectory, and back for each check.
 TEST_F(ClientScanTest, WalkCompletesADirectoryAfterItsRootHasReturned) {
   for (const int away_count : {3, 20}) {
