@@ -209,16 +209,20 @@ TEST_P(WitnessProcedureTest, StatusCountsTheLeaderOfAnIntactShardOnANodeWithTheO
 
 // An expected failure, for the known issues in README.md.
 TEST_P(WitnessProcedureTest, KnownIssueCutOfABackupSucceedsBesideAWitness) {
+  AssignRoles(/*witness=*/2, /*rolled_back_node=*/1, /*stale_node=*/3);
   LoseMapChanges(2, /*are_others_running=*/true, [this] { FillAllShards("/lost"); });
   StartNodes(fork_indexes_);
   StartNodes(other_indexes_);
   StartWitness();
   pb::ControlRequest request;
-  request.mutable_relay()->set_shard(kFirstShard);
   request.mutable_relay()->mutable_request()->mutable_begin_cut()->set_shard_count(kNodeCount);
-  const Result<pb::ControlReply> reply = cluster_->ControlAt(fork_indexes_[0], request);
-  const bool is_pinned = reply.ok() && reply->relay().error() == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_pinned), "is_pinned");
+  size_t cut_count = 0;
+  for (ShardId coordinator = kFirstShard; coordinator <= kNodeCount; ++coordinator) {
+    request.mutable_relay()->set_shard(coordinator);
+    const Result<pb::ControlReply> reply = cluster_->ControlAt(fork_indexes_[0], request);
+    if (reply.ok() && reply->relay().error() == 0) ++cut_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cut_count, kNodeCount), "cut_count");
 }
 
 TEST_P(WitnessProcedureTest, RevocationOfTheLostHistoryEndsWithItsMap) {
