@@ -219,6 +219,8 @@ raft::StateMachine& LocalReplicas::CreateStateMachine(GroupId id, raft::Group& g
   context.request_queue_bytes = GetRequestQueueBytes(memory_limit_bytes());
   context.change_buffer_bytes = GetChangeBufferBytes(memory_limit_bytes());
   context.memory_limit_bytes = memory_limit_bytes();
+  if (memory_limit_bytes() != 0)
+    SetMinimumMemoryLimits(context, memory_limit_bytes(), CountMemoryShares(*this) + 1);
   member->replica = std::make_unique<Replica>(id, context, group);
   for (const auto& [other_id, other] : members_) {
     if (other->replica != nullptr) member->replica->CopyWatermarkSamples(*other->replica);

@@ -52,6 +52,17 @@ uint64_t GetReplayLimitBytes(const NodeOptions& options) {
 
 }  // namespace
 
+void SetMinimumMemoryLimits(ReplicaContext& context, uint64_t limit_bytes, int64_t share_count) {
+  const auto get_share = [&](double fraction) {
+    return static_cast<uint64_t>(fraction * limit_bytes / share_count);
+  };
+  context.max_pinned_bytes = get_share(kMinPinnedFraction);
+  context.pinned_reserve_bytes = get_share(kPinnedReserveFraction);
+  context.max_scan_image_bytes = context.max_image_bytes = get_share(kMinImageFraction);
+  context.max_verification_bytes = get_share(kMinVerificationFraction);
+  context.state_allowance_bytes = static_cast<int64_t>(get_share(kMinAllowanceFraction));
+}
+
 void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes, uint64_t resident_bytes,
                       int64_t unreserved_bytes) {
   const int64_t replica_count = CountMemoryShares(replicas);

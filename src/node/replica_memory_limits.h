@@ -6,6 +6,10 @@
 
 namespace ridgeway {
 
+// Gives a new replica, one of `share_count`, the minimum limits for its pinned pages, images,
+// verifications and growth. It may apply a long log before the next measurement replaces them.
+void SetMinimumMemoryLimits(ReplicaContext& context, uint64_t limit_bytes, int64_t share_count);
+
 // These divide a node's free memory among its replicas. Call them after each measurement, with a
 // `limit_bytes` above 0.
 
