@@ -5,8 +5,11 @@
 #include "base/errors.h"
 #include "base/path.h"
 #include "base/trash_path.h"
+#include "protocol/change_cursor.h"
 #include "protocol/change_record.h"
 #include "simulation/combinations/feature.h"
+#include "simulation/combinations/models/memory_limit.h"
+#include "simulation/faults/invariant_checker.h"
 
 namespace ridgeway::simulation {
 namespace {
@@ -164,6 +167,27 @@ class ChangeFeed final : public Feature {
     return replay;
   }
 
+  // True if a replica's buffer is full of records that follow a position of `cursor_text`.
+  bool IsOverwritten(const std::string& cursor_text) {
+    const pb::ChangeCursor cursor = *ParseChangeCursor(cursor_text);
+    const uint64_t capacity_bytes =
+        GetChangeBufferBytes(world_.GetModel<MemoryLimitModel>().limit_bytes);
+    bool is_overwritten = false;
+    VisitReplicas(world_.cluster(), [&](size_t, raft::Group&, const Replica& replica) {
+      const ChangeBuffer& buffer = replica.state().changes;
+      uint64_t first_sequence = buffer.next_sequence();
+      while (first_sequence > 0 && buffer.HasRecordsFrom(first_sequence - 1)) --first_sequence;
+      const size_t record_bytes = buffer.ReadRecords(first_sequence, SIZE_MAX).records().size();
+      // The buffer drops whole chunks, and each chunk has unused space.
+      if (record_bytes < capacity_bytes / 8 * 7) return;
+      for (const pb::ChangePosition& position : cursor.positions()) {
+        is_overwritten |=
+            position.shard() == replica.state().shard() && position.sequence() < first_sequence;
+      }
+    });
+    return is_overwritten;
+  }
+
   // Returns the number of changes.
   Result<size_t> Advance(Session& session, Replay& replay, Duration timeout, size_t limit) {
     RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
@@ -172,9 +196,10 @@ class ChangeFeed final : public Feature {
         client->ReadChanges(replay.cursor, {.timeout = timeout, .limit = limit});
     if (batch.code() == ErrorCode::kCursorExpired) {
       replay.has_expired = true;
-      // No buffer fills here, so only a replica's start loses records.
+      // Only a replica's start or a full buffer loses records.
       if (expiring_command_count_ == 0 && last_expiry_time_ < replay.start_time &&
-          world_.observer().last_transition_time() < replay.complete_time) {
+          world_.observer().last_transition_time() < replay.complete_time &&
+          !IsOverwritten(replay.cursor)) {
         world_.Fail("a cursor has expired without a cause: {}", batch.status().ToString());
       }
     } else if (!batch.ok() && batch.code() != ErrorCode::kUnavailable) {

@@ -47,9 +47,22 @@ void GarbageSettingsModel::RecordLostSettings(const ShardView& /*before*/,
     return IsTrashPath(partition.route().prefix());
   };
   const auto shards = world_.observer().shards() | std::views::values;
+  // From a migration's commit to its resolution, no view has the partition.
+  const auto is_migrating_partition = [&](const ShardView& source, ShardId destination) {
+    return std::ranges::any_of(source.transactions, [&](const auto& item) {
+      const pb::Transaction& transaction = item.second;
+      return transaction.committed() && transaction.has_migration() &&
+             transaction.migration().shard() == destination &&
+             !IsTrashPath(transaction.migration().prefix());
+    });
+  };
   const auto may_lack_settings = [&](const ShardView& shard) {
-    return shard.is_offline() || (shard.garbage.settings().version() == 0 &&
-                                  std::ranges::all_of(shard.partitions, is_in_trash));
+    if (shard.is_offline()) return true;
+    return shard.garbage.settings().version() == 0 &&
+           std::ranges::all_of(shard.partitions, is_in_trash) &&
+           std::ranges::none_of(shards, [&](const ShardView& source) {
+             return !source.is_offline() && is_migrating_partition(source, shard.id);
+           });
   };
   if (std::ranges::any_of(shards, &ShardView::is_offline) &&
       std::ranges::all_of(shards, may_lack_settings)) {
