@@ -1,6 +1,6 @@
-# Two combination checkers failed on correct behavior
+# Three combination checkers failed on correct behavior
 
-**Found by** new seeds at 01a5a2cb. With the corrections alone, both seeds ran to their ends and passed.
+**Found by** new seeds, the first two at 01a5a2cb. With the corrections alone, the seeds ran to their ends and passed.
 
 ## "A cursor has expired without a cause" (seed 2933886780)
 
@@ -18,3 +18,11 @@ The model now counts a partition for the destination of its committed migration,
 
 **A lead that was not reproduced.** The report evaluates `MayLackGarbageSettings` after the shards are online again. If a partition moves from a recovered shard to a new, empty one before that,
 as between an interrupted run and the next, the warning is probably missing. The refusal without `--accept-freed-data` is decided earlier, and is not affected.
+
+## "A batch of garbage was empty, but object 1095 on shard 1 is due" (seed 2933900297, on a later commit)
+
+`garbage resume` restarted the delay at 72.3 s, as the manual says, while the delay was 0. It was raised to 10 s at 73.7 s, so nothing was due at 75.4 s. The checker recognized a restart only by
+dropped timestamps, and a queue takes none at a delay of 0. It now also accepts a restart without timestamps at that delay, under the same suspensions as before.
+
+**Open, from the code alone.** For the same reason, a location that was queued at a delay of 0 and is still there at a raise waits the new delay from the raise, not from its release. That frees
+nothing early. The checker still reports it if it occurs without a restart.

@@ -14,11 +14,13 @@ constexpr Duration kSettlingTime = 3s;
 // Starts the reason of the suspension under which `garbage resume` ends that of another command.
 constexpr std::string_view kResumePrefix = "restore-search-";
 
-// A restart drops the timestamps of the backlog.
+// A restart drops the timestamps of the backlog. At a delay of 0 there may be none to drop, and
+// the restart still counts once the delay is raised.
 bool HasDelayRestarted(const pb::GarbageQueueHeader& before, const pb::GarbageQueueHeader& after) {
-  return after.suspension_count() != before.suspension_count() && !before.timestamps().empty() &&
-         (after.timestamps().empty() ||
-          after.timestamps(0).time_us() != before.timestamps(0).time_us());
+  if (after.suspension_count() == before.suspension_count()) return false;
+  if (before.timestamps().empty()) return before.settings().delay_s() == 0;
+  return after.timestamps().empty() ||
+         after.timestamps(0).time_us() != before.timestamps(0).time_us();
 }
 
 // A collector gets exactly the objects that files have lost while the queue was on: none leaks, and
