@@ -9,6 +9,6 @@ A regression, found by a model as tester.
 **Fix.** Neither a status nor a backup has a new field inside the settings. The status reports `unsearched_version` beside them. An old command therefore no longer copies it, and `tracked_version`, which detected such a copy, is gone.
 The inherited release time has moved to the queue's header.
 
-**Cost.** A backup that 0.3.0 takes of a restored cluster no longer passes the inherited time on.
+**Cost.** A backup that 0.3.0 takes of a restored cluster lacks the inherited time, so its restore uses the backup's own.
 
 **Test.** `test_previous_release_restores_a_backup_of_a_current_cluster`.

@@ -11,6 +11,7 @@ An export with those digits counts if it is later than the backup, and younger t
 
 **Still open.**
 
+- If the source lowers its delay after the backup, the standby accepts an export whose data is freed within the former delay. No input can tell of a change after it was written, and a restore has the same limit. The refusal of every export had hidden that; 0.3.0 accepts it too.
 - A backup of 0.3.0 lacks the digits. A merge of a new backup supplies them.
 - A cluster that 0.3.0 has restored has no record. The upgrade could date one. But it would name no source, so each existing standby would refuse its mirrors for ever, and its operator would turn to `--accept-freed-data`, which also ends the exact check.
 - A fork is a copy of its origin's state, so nothing that the two derive from that state tells their exports apart.

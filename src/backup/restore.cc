@@ -180,11 +180,6 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
   const RestoreScope live_scope{
       .path = scope.path, .destination = scope.destination, .selection = live_selection};
   RIDGEWAY_RETURN_IF_ERROR(import_scope(live_scope));
-  // A step reads only a part of the backup, and needs a new cluster.
-  if (request.merge && request.step.kind == RestoreStep::Kind::kAll && !sealed_paths.empty()) {
-    RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, live_scope));
-    RIDGEWAY_RETURN_IF_ERROR(OmitExtendedTrees(session, *source, sealed_paths));
-  }
   const Status trash_status = trash.RestoreTrees(session, [&](std::set<std::string> ids) {
     return import_scope(
         {.trash_staging_path = scope.trash_staging_path, .selected_tree_ids = std::move(ids)});
@@ -198,6 +193,12 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
   RIDGEWAY_RETURN_IF_ERROR(trash_status);
   RIDGEWAY_RETURN_IF_ERROR(RestoreQuotas(session, root_quotas));
   const bool is_complete = skipped_entry_status.ok() && has_all_shards;
+  // A step reads only a part of the backup, and needs a new cluster.
+  if (is_complete && request.merge && request.step.kind == RestoreStep::Kind::kAll &&
+      !sealed_paths.empty()) {
+    RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, live_scope));
+    RIDGEWAY_RETURN_IF_ERROR(OmitExtendedTrees(session, *source, sealed_paths));
+  }
   return RestoreSeals(session, sealed_paths, is_complete);
 }
 

@@ -49,8 +49,7 @@ bool IsCurrentExportOfSource(const pb::InheritedDeliveries& inherited, int64_t m
                                      inherited.export_mtime_ns() % ExportClock::kModulusNs};
   const auto age_s = static_cast<uint64_t>(std::abs(now_ns - mtime_ns) / 1'000'000'000);
   return inherited.export_mtime_ns() != 0 && source_clock.IsExportMtime(mtime_ns) &&
-         mtime_ns > inherited.export_mtime_ns() &&
-         (!inherited.has_delay_s() || age_s < inherited.delay_s());
+         mtime_ns > inherited.export_mtime_ns() && age_s < inherited.delay_s();
 }
 
 }  // namespace
@@ -86,6 +85,27 @@ Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
   const bool is_dated = !has_export_lines || clock.IsExportMtime(source.mtime_ns().value_or(0));
   if (is_dated && source.mtime_ns() > time_ns) time_ns.reset();
   return time_ns;
+}
+
+Result<bool> IsCurrentExportOfRestoredCluster(Session& session, const ImportSource& source,
+                                              bool is_restricted) {
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      queues, is_restricted ? DescribeRestrictedQueues(session) : DescribeGarbageQueues(session));
+  const pb::InheritedDeliveries inherited = GetInheritedDeliveries(queues);
+  if (inherited.export_mtime_ns() == 0) return false;
+  RIDGEWAY_ASSIGN_OR_RETURN(clock, FetchExportClock(session));
+  const int64_t local_time_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  return IsCurrentExportOfSource(inherited, source.mtime_ns().value_or(0),
+                                 clock.issue_time_ns.value_or(local_time_ns));
+}
+
+Status CheckExportHasNotExpired(Session& session, const ImportSource& source, bool is_restricted) {
+  RIDGEWAY_ASSIGN_OR_RETURN(is_current,
+                            IsCurrentExportOfRestoredCluster(session, source, is_restricted));
+  if (is_current) return {};
+  return MakeArgumentError(
+      "the export has passed the garbage delay of its cluster during the import, so the data of "
+      "the imported files may have been freed; mirror a new export, or verify their data");
 }
 
 // A line with a version changes only a file that is still as the input describes it.

@@ -154,3 +154,21 @@ def test_previous_release_restores_a_backup_of_a_current_cluster(tmp_path, relea
     with run_previous_cluster(tmp_path / "restored") as restored:
         restored.run_with(PREVIOUS, "restore", tmp_path / "second")
         assert restored.run_json("garbage", "status")["delay_s"] == 7200
+
+
+@pytest.mark.upgrades_from("0.3.0")
+def test_old_backup_of_a_restored_cluster_keeps_its_inherited_deliveries(tmp_path):
+    with (run_current_cluster(tmp_path / "source") as first,
+          run_current_cluster(tmp_path / "standby") as second,
+          run_current_cluster(tmp_path / "restored") as third):
+        first.run("garbage", "enable", "--delay", 3600)
+        first.run("create", "/file", "--location", "7:1")
+        export = first.run("export", "/").stdout
+        first.run("rm", "/file")
+        first.run("backup", tmp_path / "first")
+        second.run("restore", tmp_path / "first")
+        subprocess.run([PREVIOUS.get_program_path("ridgeway"), "--config", second.config_path,
+                        "backup", tmp_path / "second"], check=True)
+        third.run("restore", tmp_path / "second")
+        result = third.run("import", "-", stdin=export.encode(), expected_status=1)
+        assert "may have been freed" in result.stderr

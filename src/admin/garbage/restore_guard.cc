@@ -27,9 +27,13 @@ int64_t GetFreedReleaseTimeUs(const pb::GarbagePositions& positions, int64_t now
     return std::max(positions.inherited_release_time_us(), due_time_us);
   const bool has_queued_locations = std::ranges::any_of(
       positions.next_sequences(), [](const auto& item) { return item.second > 0; });
-  return std::max(
-      positions.inherited_release_time_us(),
-      has_queued_locations && positions.settings().version() > 0 ? positions.wall_time_us() : 0);
+  // A backup of a release up to 0.3.0 omits what its cluster has inherited.
+  const bool lacks_inherited_time =
+      positions.settings().inherited_version() != 0 && positions.export_mtime_ns() == 0;
+  const bool may_have_freed_data =
+      lacks_inherited_time || (has_queued_locations && positions.settings().version() > 0);
+  return std::max(positions.inherited_release_time_us(),
+                  may_have_freed_data ? positions.wall_time_us() : 0);
 }
 
 // Repeats `check` while the shards lack the cluster's time.
@@ -213,7 +217,7 @@ Status RestoreGuard::InheritDeliveries() const {
   if (is_same_cluster_ || may_have_old_nodes_ || deliveries.release_time_us() == 0) return {};
   deliveries.set_cluster_id(metadata_.cluster_id());
   deliveries.set_export_mtime_ns(positions.export_mtime_ns());
-  if (positions.settings().enabled()) deliveries.set_delay_s(positions.settings().delay_s());
+  deliveries.set_delay_s(positions.settings().delay_s());
   return AddInheritedDeliveries(session_, deliveries);
 }
 

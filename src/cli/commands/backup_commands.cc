@@ -80,21 +80,27 @@ Result<std::unique_ptr<ClusterCut>> BeginBackupCut(Session& session, bool skips_
 Result<std::unique_ptr<ClusterCut>> BeginCutAfterPositions(Session& session, bool skips_unavailable,
                                                            pb::GarbagePositions& positions) {
   constexpr int kMaxAttemptCount = 10;
-  RIDGEWAY_ASSIGN_OR_RETURN(first_queues, PollGarbageQueues(session));
-  if (NeedsBacklogSearch(first_queues)) {
-    Result<std::unique_ptr<ClusterCut>> cut =
-        skips_unavailable && std::ranges::any_of(first_queues, &pb::GarbageReply::error)
-            ? Status(ErrorCode::kUnavailable, "a shard does not report its garbage queue")
-            : BeginCutWithoutQueuedLocations(session, positions);
-    if (cut.ok()) return cut;
-    // Such a backup is better than none, and is right unless a location had two owners.
-    PrintMessage(fmt::format(
-        "warning: the garbage queue is off, and its backlog may free the data of a file of this "
-        "backup; run 'ridgeway admin check' before you remove files: {}",
-        cut.status().message()));
-  }
-  positions = MakeGarbagePositions(first_queues);
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, PollGarbageQueues(session));
+  bool has_failed_search = false;
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    // A shard that has not answered is skipped, or causes another attempt with its reply.
+    const pb::GarbageSettings settings = GetNewestSettings(queues);
+    const bool omits_shard =
+        skips_unavailable && std::ranges::any_of(queues, &pb::GarbageReply::error);
+    const bool may_omit_backlog = omits_shard && settings.version() > 0 && !settings.enabled();
+    if (!has_failed_search && (may_omit_backlog || NeedsBacklogSearch(queues))) {
+      Result<std::unique_ptr<ClusterCut>> cut =
+          omits_shard ? Status(ErrorCode::kUnavailable, "a shard does not report its garbage queue")
+                      : BeginCutWithoutQueuedLocations(session, positions);
+      if (cut.ok()) return cut;
+      has_failed_search = true;
+      // Such a backup is better than none, and is right unless a location had two owners.
+      PrintMessage(fmt::format(
+          "warning: the garbage queue is off, and its backlog may free the data of a file of this "
+          "backup; run 'ridgeway admin check' before you remove files: {}",
+          cut.status().message()));
+    }
+    positions = MakeGarbagePositions(queues);
     RIDGEWAY_ASSIGN_OR_RETURN(cut, BeginBackupCut(session, skips_unavailable));
     std::set<ShardId> skipped_shards;
     // A backup without a time is better than none. A restore treats its age as unknown.
@@ -107,8 +113,8 @@ Result<std::unique_ptr<ClusterCut>> BeginCutAfterPositions(Session& session, boo
     cut.reset();
     // The nodes compare their clocks once a second.
     if (attempt_count > 0) GetEnvironment().Sleep(1s);
-    RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session, skipped_shards));
-    positions = MakeGarbagePositions(queues);
+    RIDGEWAY_ASSIGN_OR_RETURN(later_queues, DescribeGarbageQueues(session, skipped_shards));
+    queues = std::move(later_queues);
   }
   return Status(ErrorCode::kUnavailable, "not every shard reports its garbage queue");
 }

@@ -4,8 +4,10 @@ import json
 import signal
 import time
 
+import pytest
 import ridgeway
 
+from expected_failure import convert_setup_assertions
 from stepped_command import SteppedCommand
 from test_export_to_file import start_export
 from test_garbage import create_files, drain_garbage
@@ -112,14 +114,47 @@ def test_standby_mirrors_a_new_export_of_its_source(create_cluster, tmp_path):
     assert list(standby.export_entries("/data")) == ["/data/renamed"]
 
 
-def test_standby_refuses_an_export_that_is_older_than_the_delay(create_cluster, tmp_path):
-    source, standby = create_standby(create_cluster, tmp_path)
-    source.run("garbage", "enable", "--delay", 1)
+def restore_settings_and_export_again(source, standby, tmp_path):
     source.run("mkdir", "/empty")
     source.run("backup", tmp_path / "later")
     standby.run("restore", tmp_path / "later", "--path", "/empty", "--accept-freed-data")
     with start_export(source, "/data", tmp_path / "export.jsonl") as process:
         assert process.wait() == 0
+
+
+def test_mirror_fails_if_the_export_passes_the_delay_meanwhile(create_cluster, tmp_path):
+    source, standby = create_standby(create_cluster, tmp_path)
+    delay_s = 10
+    source.run("garbage", "enable", "--delay", delay_s)
+    restore_settings_and_export_again(source, standby, tmp_path)
+    expiry_time = time.monotonic() + delay_s + 0.5
+    arguments = ["import", tmp_path / "export.jsonl", "--mirror", "/data"]
+    with SteppedCommand(standby, *arguments) as mirror:
+        mirror.advance_until(lambda: "/data/renamed" in standby.export_entries("/data"))
+        time.sleep(max(0, expiry_time - time.monotonic()))
+        mirror.send_signal(signal.SIGCONT)
+    assert mirror.returncode == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the standby knows the former delay")
+def test_standby_refuses_a_file_that_was_freed_at_a_lower_delay(create_cluster, tmp_path):
+    with convert_setup_assertions():
+        source, standby = create_standby(create_cluster, tmp_path)
+        source.run("garbage", "enable", "--delay", 0)
+        with ridgeway.Client(source.config_path, timeout=60) as client:
+            client.delete("/data/renamed")
+            assert 1 in drain_garbage(source, client)
+    standby.run("import", tmp_path / "export.jsonl", "--mirror", "/data", expected_status=1)
+
+
+@pytest.mark.parametrize("is_queue_on", [True, False])
+def test_standby_refuses_an_export_that_is_older_than_the_delay(create_cluster, tmp_path,
+                                                                is_queue_on):
+    source, standby = create_standby(create_cluster, tmp_path)
+    source.run("garbage", "enable", "--delay", 1)
+    if not is_queue_on:
+        source.run("garbage", "disable")
+    restore_settings_and_export_again(source, standby, tmp_path)
     time.sleep(1.1)
     result = standby.run("import", tmp_path / "export.jsonl", "--mirror", "/data",
                          expected_status=1)

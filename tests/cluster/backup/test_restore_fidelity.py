@@ -119,3 +119,17 @@ def test_merge_seals_only_the_trees_without_further_entries(create_cluster, tmp_
         with pytest.raises(OSError) as error:
             client.create("/partial/new")
         assert error.value.errno == errno.EROFS
+
+
+def test_merge_restores_the_trash_although_a_file_blocks_a_sealed_tree(create_cluster, tmp_path):
+    source, restored = create_cluster(node_count=1), create_cluster(node_count=1)
+    with ridgeway.Client(source.config_path, timeout=60) as client:
+        for directory, object_id in [("/sealed", 1), ("/removed", 2)]:
+            create_files(client, directory, [object_id])
+        client.seal_tree("/sealed")
+        client.remove_tree("/removed")
+    source.run("backup", tmp_path / "backup")
+    restored.run("create", "/sealed")
+    restored.run("restore", tmp_path / "backup", "--merge", "--keep-going", expected_status=1)
+    with ridgeway.Client(restored.config_path, timeout=60) as client:
+        assert [tree.path for tree in client.list_trash()] == ["/removed"]

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import threading
+import time
 
 import pytest
 import ridgeway
@@ -77,6 +78,30 @@ def test_backup_with_the_queue_off_keeps_the_data_of_its_files(cluster, client, 
     assert drain_garbage(cluster, client) == list(range(33_000))  # Those of the large backlog.
     cluster.run("restore", tmp_path / "backup", "--merge")  # Despite the forgotten deliveries.
     assert {"/kept/1", "/reused/2"} <= cluster.export_entries().keys()
+
+
+def test_backup_searches_the_backlog_of_a_shard_that_answers_late(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=5)
+    cluster.run("admin", "balancer", "off")
+    status = cluster.run_json("status", "--wait")
+    other_nodes = {node["id"] for node in status["nodes"]} - set(status["controller"]["replicas"])
+    shard = next(shard for shard in status["shards"] if other_nodes <= set(shard["replicas"]))
+    cluster.run("mkdir", "/data")
+    cluster.run("admin", "migrate", "/data", "--to", shard["id"])
+    cluster.run("garbage", "enable", "--delay", 3600)
+    cluster.run("create", "/data/deleted", "--location", "7:1")
+    cluster.run("rm", "/data/deleted")
+    cluster.run("garbage", "disable")
+    cluster.run("create", "/data/file", "--location", "7:1")
+    ports = {int(node["address"].rsplit(":", 1)[1])
+             for node in status["nodes"] if node["id"] in other_nodes}
+    cluster.stop_nodes(*[number for number in cluster.get_node_numbers()
+                         if cluster.get_node_port(number) in ports])
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        backup = executor.submit(cluster.run, "backup", tmp_path / "backup")
+        time.sleep(3)  # Its first poll of the queues has then failed for that shard.
+        cluster.start()
+        assert "removed 1 locations" in backup.result().stderr
 
 
 def test_backup_warns_of_a_file_whose_location_a_collector_has_read(cluster, client, tmp_path):
