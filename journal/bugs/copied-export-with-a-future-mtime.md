@@ -8,6 +8,8 @@ An open case of [an earlier fix](export-date-covers-other-lines.md), found by a 
 
 **Fix.** The export marks such a line with one space before its closing white space. The limit is 2 s after the later of the cluster's clock and its own.
 
-**Cost.** One route query for an export to a pipe. Two exports of one tree differ in that space if a file's time passes between them. An export of 0.3.0 has no mark.
+**Cost.** One route query for an export to a pipe. Two exports of one tree differ in that space if a file's time passes between them.
+
+**Still open.** An export of 0.3.0 has no mark, and neither has one from a host whose clock is ahead of that time. The cluster's issue time alone can be behind after a restart of all nodes, and would then mark recent files.
 
 **Test.** `test_import_refuses_a_copied_line_whose_mtime_was_in_the_future`.

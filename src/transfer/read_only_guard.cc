@@ -159,7 +159,9 @@ Status RunUnderReadOnlyGuard(Session& session, const InputIndex& input, const Im
   std::vector<uint64_t> digests(input.locations().size());
   std::ranges::transform(input.locations(), digests.begin(), ComputeLocationDigest);
   std::ranges::sort(digests);
-  const Result<GarbageReplies> starts = DescribeRestrictedQueues(session);
+  // The locations of a tree that was removed earlier must not count as released during the import.
+  const Status erasure = WaitForQueueEnds(session, /*is_restricted=*/true).status();
+  const Result<GarbageReplies> starts = erasure.ok() ? DescribeRestrictedQueues(session) : erasure;
   RIDGEWAY_RETURN_IF_ERROR(
       AddContext("the import needs every shard to read the garbage queue", starts.status()));
   ReleaseMonitor monitor(session, digests, *starts, accepts_freed_data);

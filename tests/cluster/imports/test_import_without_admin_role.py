@@ -104,6 +104,14 @@ def test_file_with_a_location_of_an_unreadable_clone_is_marked(cluster, client, 
     assert drain_garbage(cluster, client) == []
 
 
+def test_tree_that_is_still_being_erased_is_no_release_during_the_import(cluster, client,
+                                                                         config_path):
+    objects = range(200_000)
+    create_files(client, "/team/data/more", objects[10:])
+    replace_data_with_clone(client)
+    import_objects(config_path, objects[::1000])
+
+
 def test_location_of_a_clone_is_refused_while_the_queue_is_off(cluster, client, config_path):
     cluster.run("garbage", "disable")
     replace_data_with_clone(client)
