@@ -38,5 +38,5 @@ By reading, each commit resets the path's series of aborts, so the other waiting
 
 The variant with a second commit still lost 3 of 1,200 readers without scans, so the simpler one stays. The test is `ContinuousMigrationsAndManyReadersBothProgress`.
 
-**What remains.** Pins conflict with each other, and a retry is the youngest transaction again, so readers are not served in order. On real nodes and a host with a load of 64, 3 of 342 cursors still timed out beside 12 loops, against 11 of 310 before.
+**What remains.** Pins conflict with each other, and a retry is the youngest transaction again, so readers are not served in order. On real nodes and a host with a load of 64, 3 of 342 cursors still timed out beside 12 loops, against 11 of 310 before. With a load of 160, 17 of 373 did. Each figure is one run, so the gain is shown only in the simulator, and the bug stays open.
 A client could state how long it has waited, and skip the yield. That was not built: with many loops most retries would be old, and migrations would starve again.
