@@ -158,9 +158,8 @@ class ScrubTest : public ClusterFixture {
 
   // Replaces the cluster with one whose first shard has /file and no snapshot. Returns that shard's
   // snapshot of the former cluster, which lies beyond the log.
-  std::string ReplaceClusterAndKeepSnapshot() {
-    std::string contents =
-        *OpenFile(0, "snapshot-1")->Read(0, *OpenFile(0, "snapshot-1")->GetSize());
+  std::string ReplaceClusterAndKeepSnapshot(const std::string& name = "snapshot-1") {
+    std::string contents = *OpenFile(0, name)->Read(0, *OpenFile(0, name)->GetSize());
     for (size_t index = 0; index < 3; ++index) cluster_->GetMachine(index).Kill();
     StartCluster({});
     EXPECT_EQ(Create("/file"), ErrorCode::kOk);
@@ -179,9 +178,10 @@ class ScrubTest : public ClusterFixture {
     return ReplaceClusterAndKeepSnapshot();
   }
 
-  void RestartWithAddedSnapshot(const std::string& contents) {
+  void RestartWithAddedSnapshot(const std::string& contents,
+                                const std::string& name = "snapshot-1") {
     StopAllNodes();
-    AddSnapshotToEachNode(contents);
+    AddSnapshotToEachNode(contents, name);
     for (size_t index = 0; index < 3; ++index) cluster_->StartNode(index);
   }
 
@@ -191,10 +191,10 @@ class ScrubTest : public ClusterFixture {
     EXPECT_EQ(Lookup("/a"), ErrorCode::kNotFound);
   }
 
-  void AddSnapshotToEachNode(const std::string& contents) {
+  void AddSnapshotToEachNode(const std::string& contents, const std::string& name = "snapshot-1") {
     for (size_t index = 0; index < 3; ++index) {
-      ASSERT_THAT(ListFiles(index, "snapshot-1"), IsEmpty());
-      const auto file = GetDisk(index).Open("snapshot-1", FileSystem::OpenMode::kCreateOrTruncate);
+      ASSERT_THAT(ListFiles(index, name), IsEmpty());
+      const auto file = GetDisk(index).Open(name, FileSystem::OpenMode::kCreateOrTruncate);
       ASSERT_TRUE((*file)->Write(0, contents).ok() && (*file)->Sync().ok());
       ASSERT_TRUE(GetDisk(index).SyncDirectory().ok());
     }
@@ -521,6 +521,22 @@ TEST_P(ScrubTest, KnownIssueStartRefusesAnEmptyForeignSnapshotInTheFormatOfEarli
   newest_feature_version_ = 6;
   RestartWithAddedSnapshot(StartClusterAndCreateEmptyForeignSnapshot());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Lookup("/file"), ErrorCode::kOk), "Lookup");
+}
+
+TEST_P(ScrubTest, KnownIssueStartRefusesAForeignControllerSnapshotInTheFormatOfEarlierReleases) {
+  newest_feature_version_ = 6;
+  StartFilledCluster();
+  for (int count = 0; count < 200; ++count) {
+    pb::ControlRequest request;
+    request.mutable_set_balancer()->set_enabled(count % 2 == 0);
+    ASSERT_TRUE(cluster_->Control(request).ok());
+  }
+  simulator_.RunFor(5s);
+  ASSERT_THAT(ListFiles(0), Contains("snapshot-0"));
+  RestartWithAddedSnapshot(ReplaceClusterAndKeepSnapshot("snapshot-0"), "snapshot-0");
+  simulator_.RunFor(5s);
+  const ErrorCode code = Lookup("/file");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
 }
 
 TEST_P(ScrubTest, RepairOnAFullDiskUsesTheSpaceOfTheCorruptSnapshot) {

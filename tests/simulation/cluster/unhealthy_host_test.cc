@@ -1,6 +1,7 @@
 // Hosts that are neither dead nor well.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/node_health.h"
 #include "simulation/cluster/cluster_fixture.h"
@@ -252,6 +253,30 @@ TEST_P(UnhealthyHostTest, ShardsServeWithALossyHostBesideADeadOne) {
 TEST_P(UnhealthyHostTest, NoWriteFailsWithVerySlowSyncsBesideADeadHost) {
   sync_latency_ = 1150ms;
   ExpectServiceBesideADeadHost(pb::NODE_FAULT_SLOW_DISK, 6s);
+}
+
+// A known issue: the only majority needs four syncs for a failover.
+TEST_P(UnhealthyHostTest, KnownIssueNoWriteFailsWithSyncsOfSecondsBesideADeadHost) {
+  sync_latency_ = 4s;
+  StartHosts();
+  StartFault(0, pb::NODE_FAULT_SLOW_DISK);
+  simulator_.RunFor(16s);
+  ASSERT_EQ(writes_.failure_count, 0);
+  ForEachMachine(FindPeerHost(0), [](Machine& machine) { machine.LosePower(); });
+  simulator_.RunFor(16s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(writes_.failure_count, 0), "failure_count");
+}
+
+// A known issue: the controller judges no node while over a third have any fault.
+TEST_P(UnhealthyHostTest, KnownIssueLossyHostIsReplacedBesideHostsWithSlowDisks) {
+  StartHosts();
+  sync_latency_ = 500ms;
+  for (const size_t host : {1, 2, 3}) StartFault(host, pb::NODE_FAULT_SLOW_DISK);
+  StartFault(0, pb::NODE_FAULT_PACKET_LOSS);
+  simulator_.RunFor(2min);
+  ASSERT_THAT(GetReliableStatus().warnings(), Contains(HasSubstr("so none is replaced")));
+  const size_t replica_count = CountReplicas(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replica_count, 0), "replica_count");
 }
 
 TEST_P(UnhealthyHostTest, LossyHostHandsOverAmongStarvedHosts) {

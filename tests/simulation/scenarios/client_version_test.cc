@@ -110,6 +110,23 @@ TEST_P(ClientVersionTest, WriteCheckFindsASealAndChangesNothing) {
   EXPECT_THAT(scenario_.Walk("/a"), testing::ElementsAre("/a/f"));
 }
 
+// fsspec's `open` makes this check.
+TEST_P(ClientVersionTest, WriteCheckFindsAFullQuota) {
+  ASSERT_EQ(scenario_.Wait(StartCall([](AsyncClient& client, const auto& done) {
+    client.SetQuota("/a", {.entry_count = 1}, done);
+  })),
+            ErrorCode::kOk);
+  scenario_.Create("/a/f");
+  ASSERT_EQ(scenario_.Wait(scenario_.StartCreate("/a/new")), ErrorCode::kQuotaExceeded);
+  const ErrorCode code = CheckWriteOf("/a/new");
+  if (GetParam() >= kWriteCheckFeatureVersion) {
+    EXPECT_EQ(code, ErrorCode::kQuotaExceeded);
+  } else {  // A known issue: the check is an update, which no quota refuses.
+    ASSERT_THAT(code, testing::AnyOf(ErrorCode::kOk, ErrorCode::kQuotaExceeded));
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kQuotaExceeded), "kQuotaExceeded");
+  }
+}
+
 TEST_P(ClientVersionTest, ListLinksFindsEachLinkAndCountsAllEntries) {
   constexpr size_t kFileCount = 5000;
   scenario_.MkdirOnShard("/a/b", kFirstShard + 1);

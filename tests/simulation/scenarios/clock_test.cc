@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
 
@@ -252,6 +253,35 @@ TEST_P(ClockScenarioTest, ReportedClockStepOutlastsAPowerLossWithoutTheControlle
 
 INSTANTIATE_TEST_SUITE_P(Offsets, ClockScenarioTest,
                          testing::Values(-10 * kYear, -3h, 3h, 10 * kYear));
+
+using ForwardClockStepTest = ClockScenarioTest;
+
+// A known issue: a node that cannot store a step reports it regardless.
+TEST_P(ForwardClockStepTest, KnownIssueClientWritesAfterARestartErasesAStepOnFullDisks) {
+  const auto set_disks_full = [this](bool is_full) {
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      Disk& disk = test_.cluster().GetMachine(index).GetDisk();
+      disk.GetConditions() = {};
+      if (is_full) disk.GetConditions().capacity_bytes = 0;
+    }
+  };
+  set_disks_full(true);
+  test_.simulator().RunFor(5s);
+  JumpClocks(kNodeCount, GetParam());
+  test_.simulator().RunFor(8s);
+  AsyncClient* const first_client = test_.ReplaceClient();
+  ASSERT_EQ(test_.Lookup("/1"), ErrorCode::kOk);
+  JumpClocks(kNodeCount, -GetParam());
+  for (size_t index = 0; index < kNodeCount; ++index) test_.cluster().GetMachine(index).Kill();
+  set_disks_full(false);
+  RestartCluster();
+  const ErrorCode code = test_.Wait(test_.StartCreate("/1/first"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
+  test_.UseClient(first_client);
+  UseEveryShard();
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, ForwardClockStepTest, testing::Values(kYear));
 
 // A failure domain may be a rack, whose machines each have their own clock.
 TEST(SharedDomainClockTest, OtherNodesOfTheDomainOutvoteAWrongClock) {

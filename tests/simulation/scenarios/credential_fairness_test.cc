@@ -12,7 +12,9 @@ class CredentialFairnessTest : public testing::Test {
   static constexpr Duration kStep = 100us;
   static constexpr double kVictimRate = 4000;
 
-  CredentialFairnessTest() {
+  // By default the shard does not count as hot, so the flood stays with its replicas.
+  explicit CredentialFairnessTest(double hot_read_rate = 1e9)
+      : test_(1, [=](size_t, NodeOptions& options) { options.hot_read_rate = hot_read_rate; }) {
     for (const std::string team : {"/flood", "/victim"}) {
       test_.MkdirOnShard(team, kFirstShard);
       test_.Create(team + "/file");
@@ -39,8 +41,7 @@ class CredentialFairnessTest : public testing::Test {
     return victim.Summarize(start_time + 200ms);
   }
 
-  // The shard does not count as hot, so the flood stays with its replicas.
-  Scenario test_{1, [](size_t, NodeOptions& options) { options.hot_read_rate = 1e9; }};
+  Scenario test_;
 };
 
 TEST_F(CredentialFairnessTest, FloodOfLookupsAtMostDoublesTheP99OfAnotherCredential) {
@@ -84,6 +85,26 @@ TEST_F(CredentialFairnessTest, WritesOfAnotherCredentialOvertakeAFloodAtTheLog) 
   EXPECT_EQ(busy.failed_count, 0U);
   EXPECT_LT(busy.p99_ms, 10 * quiet.p99_ms);
   // A known issue: they still wait for the flood's writes that are in the log.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(busy.p99_ms, 2 * quiet.p99_ms), "p99_ms");
+}
+
+class RelayFairnessTest : public CredentialFairnessTest {
+ protected:
+  RelayFairnessTest() : CredentialFairnessTest(/*hot_read_rate=*/0) {}
+};
+
+// A known issue: a relay does not separate credentials.
+TEST_F(RelayFairnessTest, KnownIssueFloodOfLookupsAtMostDoublesTheP99OfAnotherCredential) {
+  test_.simulator().GetCpuCosts() = {
+      .client_frame = 12us, .client_reply = 16500ns, .peer_message = 3600ns};
+  const OpenLoopLoad::Summary quiet = MeasureVictim([] {});
+  OpenLoopLoad flood(test_, 100, /*uses_tcp=*/false, "flood");
+  const OpenLoopLoad::RequestStarter look_up = CreateLookupStarter("/flood/file");
+  const TimePoint start_time = test_.simulator().Now();
+  const OpenLoopLoad::Summary busy =
+      MeasureVictim([&] { flood.OfferRequests(look_up, 1'200'000, kStep); });
+  EXPECT_EQ(flood.Summarize(start_time).failed_count, 0U);
+  EXPECT_EQ(busy.failed_count, 0U);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(busy.p99_ms, 2 * quiet.p99_ms), "p99_ms");
 }
 

@@ -69,5 +69,20 @@ TEST(GeneralOverloadOfManyClientsTest, KnownIssueOldestCallsTimeOut) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0U), "failed_count");
 }
 
+// A known issue: only successful calls refill a client's retry budget.
+TEST(LossyClientNetworkTest, KnownIssueNoRequestTimesOutWhileMostAttemptsAreLost) {
+  const BurstResult result = RunBurst({.node_count = 3,
+                                       .client_count = 3,
+                                       .node_capacity = 10'000,
+                                       .round_trip_ms = 1,
+                                       .background_load = 0.02,
+                                       .lost_share = 0.8,
+                                       .burst_s = 20,
+                                       .recovery_s = 1});
+  const size_t failed_count = result.Summarize(BurstClass::kLookup).failed_count +
+                              result.Summarize(BurstClass::kWrite).failed_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0U), "failed_count");
+}
+
 }  // namespace
 }  // namespace ridgeway::simulation

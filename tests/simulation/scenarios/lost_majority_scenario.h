@@ -9,9 +9,11 @@ namespace ridgeway::simulation {
 // shard `other_` owns the root and /other, and keeps its majority.
 class LostMajorityScenario : public Scenario {
  public:
-  explicit LostMajorityScenario(uint64_t snapshot_log_bytes = 1 << 20)
+  explicit LostMajorityScenario(uint64_t snapshot_log_bytes = 1 << 20,
+                                uint32_t feature_version = kFeatureVersion)
       : Scenario(/*seed=*/1, [=](size_t, NodeOptions& options) {
           options.raft.min_snapshot_log_bytes = snapshot_log_bytes;
+          options.feature_versions.newest = feature_version;
         }) {
     const size_t leader_index = GetLeaderIndex(lost_);
     std::set<size_t> followers = GetReplicaIndexes(lost_);

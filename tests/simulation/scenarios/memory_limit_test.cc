@@ -1,8 +1,10 @@
 // Work other than a create on a running node must not exceed the memory limit either.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "base/check.h"
 #include "shard/load/fragment_planner.h"
 #include "simulation/scenarios/large_files.h"
 
@@ -61,19 +63,18 @@ TEST(MemoryLimitTest, HotSplitReservesTheMemoryOfItsRoutes) {
   EXPECT_EQ(split_directory("/short"), kMaxFragmentsPerSplit);
 }
 
+// Removes a tree that takes 60% of `limit_bytes`. Returns the size of the leader's states after it.
 // Each location in a record of the garbage queue is as wide as the widest one.
-TEST(MemoryLimitTest, QueuedLocationsOfMixedWidthsStayWithinTheLimit) {
-  constexpr uint64_t kLimitBytes = 1 << 20;
-  Scenario test(1, [](size_t, NodeOptions& options) { options.memory_limit_bytes = kLimitBytes; });
+uint64_t QueueLocationsOfMixedWidths(Scenario& test, uint64_t limit_bytes) {
   pb::ControlRequest request;
   pb::GarbageSettings& settings =
       *request.mutable_garbage()->mutable_command()->mutable_configure();
   settings.set_version(1);
   settings.set_enabled(true);
-  ASSERT_EQ(test.Wait(test.StartControl(request)), kOk);
+  EXPECT_EQ(test.Wait(test.StartControl(request)), kOk);
   test.Mkdir("/tree");
   const size_t leader_index = test.GetLeaderIndex(kFirstShard);
-  for (uint64_t index = 1; MeasureStates(test, leader_index) < kLimitBytes * 6 / 10; ++index) {
+  for (uint64_t index = 1; MeasureStates(test, leader_index) < limit_bytes * 6 / 10; ++index) {
     const bool is_wide = index % 2 == 0;
     CreateOptions options;
     for (uint32_t server = 0; server < (is_wide ? 1 : 250); ++server) {
@@ -83,12 +84,30 @@ TEST(MemoryLimitTest, QueuedLocationsOfMixedWidthsStayWithinTheLimit) {
       client.Create(fmt::format("/tree/{}", index), options,
                     [done](const auto& result) { done(result.code()); });
     });
-    ASSERT_EQ(test.Wait(create), kOk);
+    RIDGEWAY_CHECK(test.Wait(create) == kOk);
   }
-  ASSERT_EQ(test.Wait(test.StartRemoveTree("/tree")), kOk);
+  EXPECT_EQ(test.Wait(test.StartRemoveTree("/tree")), kOk);
   test.simulator().RunFor(10s);
-  EXPECT_LE(MeasureStates(test, leader_index), kLimitBytes * 7 / 10);
+  return MeasureStates(test, leader_index);
+}
 
+// A known issue: the division of records by width needs feature version 7.
+TEST(MemoryLimitTest, KnownIssueQueuedLocationsOfMixedWidthsStayWithinTheLimitAtVersion6) {
+  constexpr uint64_t kLimitBytes = 1 << 20;
+  Scenario test(1, [](size_t, NodeOptions& options) {
+    options.memory_limit_bytes = kLimitBytes;
+    options.feature_versions.newest = 6;
+  });
+  const uint64_t state_bytes = QueueLocationsOfMixedWidths(test, kLimitBytes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(state_bytes, kLimitBytes), "state_bytes");
+}
+
+TEST(MemoryLimitTest, QueuedLocationsOfMixedWidthsStayWithinTheLimit) {
+  constexpr uint64_t kLimitBytes = 1 << 20;
+  Scenario test(1, [](size_t, NodeOptions& options) { options.memory_limit_bytes = kLimitBytes; });
+  EXPECT_LE(QueueLocationsOfMixedWidths(test, kLimitBytes), kLimitBytes * 7 / 10);
+
+  pb::ControlRequest request;
   for (int count = 0; count < 50; ++count) {
     request.set_read_garbage(100'000);
     const auto reply = test.cluster().Control(request);

@@ -1,4 +1,7 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/cluster_fixture.h"
+#include "simulation/scenarios/lost_majority_scenario.h"
 #include "simulation/scenarios/simulated_recovery.h"
 
 namespace ridgeway::simulation {
@@ -49,6 +52,28 @@ TEST_P(RecoveryUpgradeTest, RecoveryOfTheControllerHoldsTheUpgrade) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryUpgradeTest, GetTestSeeds());
+
+// A known issue: below feature version 7, a recovery raises only the versions of files.
+TEST(RecoveryBeforeUpgradeTest, KnownIssueVersionOfALostDirectoryUpdateIsNotIssuedAgain) {
+  LostMajorityScenario test(/*snapshot_log_bytes=*/1 << 20, /*feature_version=*/6);
+  const auto update_directory = [&] {
+    uint64_t version = 0;
+    const Future update = test.StartOnLoop([&](AsyncClient& client, const auto& done) {
+      client.Update("/lost/directory", {.mtime_ns = 1}, [&, done](const Result<Entry>& entry) {
+        if (entry.ok()) version = entry->version;
+        done(entry.code());
+      });
+    });
+    EXPECT_EQ(test.Wait(update), ErrorCode::kOk);
+    return version;
+  };
+  test.Mkdir("/lost/directory");
+  test.StopSurvivor();
+  const uint64_t lost_version = update_directory();
+  test.LoseMajorityAndRecover();
+  const uint64_t next_version = update_directory();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(next_version, lost_version), "lost_version");
+}
 
 }  // namespace
 }  // namespace ridgeway::simulation

@@ -38,8 +38,9 @@ struct ResidentSizes {
 
 class TrashMemoryTest : protected ResidentSizes, public TrashTest {
  protected:
-  TrashMemoryTest()
-      : TrashTest([this](size_t index, NodeOptions& options) {
+  explicit TrashMemoryTest(uint32_t feature_version = kFeatureVersion)
+      : TrashTest([this, feature_version](size_t index, NodeOptions& options) {
+          options.feature_versions.newest = feature_version;
           options.memory_limit_bytes = kLimitBytes;
           options.raft.min_snapshot_log_bytes = 64 << 10;
           options.measure_usage = [this, index] { return ProcessUsage{MeasureNode(index)}; };
@@ -259,6 +260,8 @@ TEST_F(TrashMemoryTest, CreateDoesNotWaitForATreeThatCannotBePurged) {
 // Almost all memory of these trees is locations, which stay in the garbage queue for its delay.
 class DelayedGarbageTest : public TrashMemoryTest {
  protected:
+  using TrashMemoryTest::TrashMemoryTest;
+
   void EnableQueue(Duration delay, uint64_t version = 1) {
     pb::ControlRequest request;
     pb::GarbageSettings& settings =
@@ -346,6 +349,8 @@ TEST_F(DelayedGarbageTest, FullTrashRefusesNoCreateDuringALongDelay) {
 // The directory /team has a quota of 10 entries.
 class QuotaGarbageTest : public DelayedGarbageTest {
  protected:
+  using DelayedGarbageTest::DelayedGarbageTest;
+
   void SetUp() override {
     extra_bytes = kLimitBytes * 7 / 10;
     test_.Mkdir("/team");
@@ -363,6 +368,23 @@ class QuotaGarbageTest : public DelayedGarbageTest {
                       [done](const auto& quota) { done(quota.code()); });
     })),
               kOk);
+  }
+
+  // Removes partitions of the team on shard 2, until that shard refuses another team's create.
+  // Returns how many of that team's next 20 files it refuses.
+  size_t CountRefusalsBesideRemovedPartitions(absl::FunctionRef<std::string()> get_team_path) {
+    test_.MkdirOnShard("/other", 2);
+    EnableQueue(24h);
+    for (int count = 0; count < 300; ++count) {
+      const std::string path = get_team_path() + "/tree";
+      test_.Mkdir(path);
+      if (test_.Wait(test_.StartMigrate(path, 2)) != kOk) break;
+      CreateLargeFiles(path, 8);
+      EXPECT_EQ(test_.Wait(test_.StartRemoveTree(path)), kOk);
+      test_.simulator().RunFor(500ms);
+      if (test_.Wait(test_.StartCreate(fmt::format("/other/probe-{}", count))) != kOk) break;
+    }
+    return CreateLargeFiles("/other", 20);
   }
 
   // Returns the first error.
@@ -526,6 +548,83 @@ TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfRemovedPartitions) {
   EnableQueue(0s, /*version=*/2);
   RunCollector(5s);
   EXPECT_EQ(CreateLargeFiles("/team/accepted", 1), 0);
+}
+
+class QuotaGarbageBeforeUpgradeTest : public QuotaGarbageTest {
+ protected:
+  QuotaGarbageBeforeUpgradeTest() : QuotaGarbageTest(/*feature_version=*/6) {}
+};
+
+// A known issue: a shard reports the share of a quota only from feature version 7 on.
+TEST_F(QuotaGarbageBeforeUpgradeTest, KnownIssueQuotaLimitsTheLocationsOfRemovedPartitions) {
+  const size_t refused_count = CountRefusalsBesideRemovedPartitions([] { return "/team"; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+}
+
+// A known issue: the shard takes each removal from its queue for that of the oldest locations.
+TEST_F(QuotaGarbageTest, KnownIssueCancelledLocationsAreNoLongerCharged) {
+  const auto get_queue = [this] {
+    return test_.FindLeaderState(kFirstShard)->name_space.store().garbage_queue().header();
+  };
+  const auto sum_charged_bytes = [this] {
+    const GarbageAttribution& attribution = test_.FindLeaderState(kFirstShard)->garbage_attribution;
+    uint64_t sum = 0;
+    for (const auto& [quota, byte_count] : attribution.ListQuotaBytes()) sum += byte_count;
+    return sum;
+  };
+  EnableQueue(24h);
+  ASSERT_EQ(CreateLargeFiles("/other", 300), 0);
+  ASSERT_EQ(test_.Wait(test_.StartRemoveTree("/other")), kOk);
+  test_.simulator().RunFor(5s);
+  const pb::GarbageQueueHeader initial_queue = get_queue();
+  ASSERT_EQ(ReplaceLocations(16), kOk);
+  const uint64_t queued_bytes = sum_charged_bytes();
+  ASSERT_GT(queued_bytes, 0);
+
+  pb::ControlRequest request;
+  request.mutable_garbage()->set_shard(kFirstShard);
+  pb::SequenceRange& range =
+      *request.mutable_garbage()->mutable_command()->mutable_cancel()->add_ranges();
+  range.set_first(initial_queue.next_sequence());
+  range.set_end(get_queue().next_sequence());
+  ASSERT_EQ(test_.Wait(test_.StartControl(request)), kOk);
+  test_.simulator().RunFor(5s);
+  ASSERT_EQ(get_queue().location_count(), initial_queue.location_count());
+  const uint64_t charged_bytes = sum_charged_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(charged_bytes, queued_bytes / 2), "charged_bytes");
+}
+
+// A known issue: the shard knows the quota of queued locations only by its path.
+TEST_F(QuotaGarbageTest, KnownIssueNewQuotaIsNotChargedForARemovedQuotaAtItsPath) {
+  EnableQueue(24h);
+  ASSERT_EQ(ReplaceLocations(500), kNoSpace);
+  const uint64_t report_count = GetCoverageCounts()["quota.reports_garbage_share"];
+  for (int count = 0; GetCoverageCounts()["quota.reports_garbage_share"] == report_count; ++count) {
+    ASSERT_EQ(CreateLargeFiles(fmt::format("/live-{}", count), 10), 0);
+    test_.simulator().RunFor(1s);
+  }
+  ASSERT_EQ(CreateLargeFiles("/live", 20), 0);
+  ASSERT_EQ(test_.Wait(test_.StartRemoveTree("/team")), kOk);
+  for (const char* path : {"/team", "/other"}) {
+    test_.Mkdir(path);
+    SetEntryQuota(path, 10);
+  }
+  test_.simulator().RunFor(5s);
+  ASSERT_EQ(CreateLargeFiles("/other", 1), 0);
+  const size_t refused_count = CreateLargeFiles("/team", 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+}
+
+// A known issue: the locations that were queued before a rename no longer count for the quota.
+TEST_F(QuotaGarbageTest, KnownIssueRenamedQuotaLimitsTheLocationsOfRemovedPartitions) {
+  std::string path = "/team";
+  int rename_count = 0;
+  const size_t refused_count = CountRefusalsBesideRemovedPartitions([&] {
+    const std::string source = std::exchange(path, fmt::format("/team-{}", ++rename_count));
+    EXPECT_EQ(test_.Wait(test_.StartRename(source, path)), kOk);
+    return path;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
 }
 
 TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsOfPurgedTrees) {

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/client/fake_cluster.h"
 
@@ -70,6 +71,22 @@ TEST_F(BulkDeliveryTest, WritesUseAConnectionFromALowerRateOn) {
 TEST_F(BulkDeliveryTest, WritesReturnToDatagramsWhileConnectionsFail) {
   drops_stream_frames_ = true;
   EXPECT_EQ(CountSlowBatches(25s), 3);
+}
+
+// A known issue: above 5,000 calls a second, a stalled stream does not return calls to datagrams.
+TEST_F(BulkDeliveryTest, KnownIssueSustainedBatchesStayFastWhileConnectionsFail) {
+  const auto measure_batches = [this] {
+    const TimePoint start = simulator_.Now();
+    for (int count = 0; count < 20; ++count) LookUpBatch(4096);
+    return simulator_.Now() - start;
+  };
+  measure_batches();
+  ASSERT_GT(stream_frame_count_, 0);
+  const Duration normal_duration = measure_batches();
+  drops_stream_frames_ = true;
+  const Duration duration = measure_batches();
+  // One attempt has to find the failure.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, 2 * normal_duration + 500ms), "normal_duration");
 }
 
 // TCP retransmits a lost segment after 200 ms, which is before the timeout of the attempt.

@@ -1,5 +1,7 @@
 // Changes of the leader while node 4, a learner, receives a snapshot slowly.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/raft/host_fixture.h"
 
 namespace ridgeway::raft {
@@ -110,6 +112,15 @@ TEST_F(TransferHandoverTest, NewLeaderReplacesATransferThatItsLogDoesNotContinue
   }
   HandOver(1);
   EXPECT_GT(FinishRebuild(), first_index_);
+}
+
+// A known issue: a follower does not know of the transfer, and keeps no entries for it.
+TEST_F(TransferHandoverTest, KnownIssueTransferSurvivesAHandoverAfterWrites) {
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 1000));
+  RunFor(200ms);
+  HandOver(1);
+  const LogIndex snapshot_index = FinishRebuild();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(snapshot_index, first_index_), "first_index_");
 }
 
 TEST_F(TransferHandoverTest, FormerLeaderWithALastingFaultLeavesTheTransferToTheNewOne) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/mman.h>
@@ -234,6 +235,17 @@ TEST_F(LinuxFileSystemTest, ForeignLockOnALogSegmentDoesNotDelayTheStart) {
   const std::string path = directory + "/log-1";
   EXPECT_TRUE(EndsWhileLocked(CreateLockedFile(path, F_RDLCK, O_RDONLY), 10s, open_directory));
   EXPECT_TRUE(EndsWhileLocked(CreateLockedFile(path, F_WRLCK), 10s, open_directory));
+}
+
+// A known issue: a shared lock beside a writable descriptor looks like a write in flight.
+TEST_F(LinuxFileSystemTest, KnownIssueForeignLockBesideAnIdleWriterDoesNotDelayTheStart) {
+  const auto open_directory = [&] { EXPECT_TRUE(OpenLinuxFileSystem(directory).ok()); };
+  const std::string path = directory + "/log-1";
+  Descriptor reader = CreateLockedFile(path, F_RDLCK, O_RDONLY);
+  const Descriptor writer(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  ASSERT_GE(writer.get(), 0);
+  const bool has_started = EndsWhileLocked(std::move(reader), 500ms, open_directory);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_started), "has_started");
 }
 
 TEST_F(LinuxFileSystemTest, ForeignLockDoesNotHideAWriteInFlight) {
