@@ -30,3 +30,4 @@ A developer, a model, wrote expected failures for them. No product code changed.
 - **Two changes of address.** Three nodes moved one at a time with obsolete seeds. The first then moved again after 0 to 5 s, with a stop or a kill, and found its peers in all six runs.
 - **A fork of 0.2.0.** An old copy of a cluster's first node took a write alone, and then met upgraded nodes, once as a voter and once drained. `status` named its replicas as diverged both times. A fork of several nodes was not tried.
 - **The drain of a scan's only replica.** The cluster must first grow, and the drain had not ended after 25 s, which is too long for a test.
+- **New clients that start together.** With 3,072 routes, the second lookups of 4,000 simulated clients all ended within 20 ms. The simulator lacks the [page faults](../design/cold-clients.md#the-burst-was-mostly-page-faults) of real clients.
