@@ -1,15 +1,17 @@
-"""Raises errors for two cases in which a DuckDB query would succeed with wrong results.
+"""Prevents two cases in which a DuckDB query would succeed with wrong results.
 
 DuckDB never closes a compressed file, so only its last `write` can report a refused commit. And it
 takes the size of an open file from the path, which may have another version by then.
 
-DuckDB does not document these symbols. So a guess may only make a call raise, or the finalizer's
-commit happen earlier, after which the next `write` raises. Without the symbols, nothing changes.
+DuckDB does not document these symbols. So a guess may only make `size` raise or describe an open
+file, or the finalizer's commit happen earlier, after which the next `write` raises. Without the
+symbols, nothing changes.
 """
 
 from __future__ import annotations
 
 import errno
+import itertools
 import sys
 import threading
 import weakref
@@ -29,7 +31,11 @@ _ZSTD_CLOSE_SYMBOL = b"6duckdb17ZstdStreamWrapper5Close"
 _GZIP_TRAILER_BYTES = 8
 _ZSTD_OUTPUT_BUFFER_BYTES = 128 << 10  # The end of a frame continues only after a full buffer.
 
-# By thread. A native thread can lose its threading.local after each call into Python.
+# In the order of their opening. Any of DuckDB's threads can ask for a reader's size.
+_readers: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+_reader_numbers = itertools.count()
+# By thread, until its next call of `size`.
+# A native thread can lose its threading.local after each call into Python.
 _last_readers: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 
 
@@ -49,16 +55,29 @@ def is_last_compressed_write(byte_count: int) -> bool:
 
 
 def record_reader(reader: AbstractBufferedFile) -> None:
-    """Remembers the last file that this thread has opened, for check_reader_size."""
-    _last_readers[threading.get_ident()] = reader
+    """Remembers a file that DuckDB has opened, for select_reader_size."""
+    if is_called_by_duckdb():
+        _readers[next(_reader_numbers)] = _last_readers[threading.get_ident()] = reader
 
 
-def check_reader_size(file_system: AbstractFileSystem, path: str, size: int) -> None:
-    """Raises if DuckDB would take `size` for that of another version, and might read a prefix."""
-    reader = _last_readers.get(threading.get_ident())
-    if (reader is not None and reader.size != size and not reader.closed
-            and reader.fs is file_system and reader.path == file_system._strip_protocol(path)
-            and is_called_by_duckdb()):
-        _last_readers.pop(threading.get_ident(), None)  # It may stay open after its query.
-        raise OSError(errno.ESTALE, f"the file's size has changed from {reader.size} to {size} "
-                      "bytes since DuckDB opened it; repeat the query", path)
+def select_reader_size(file_system: AbstractFileSystem, path: str, current_size: int) -> int:
+    """Returns `current_size`, or for DuckDB the size of its newest open reader of `path`.
+
+    DuckDB reads a prefix under a smaller size than its reader's, and stale buffers under a larger
+    one. Raises if the file has become shorter, or if the call is probably for an older reader.
+    """
+    if not _readers:
+        return current_size
+    path = file_system._strip_protocol(path)
+    last_reader = _last_readers.pop(threading.get_ident(), None)  # It may outlive its query.
+    readers = [reader for reference in _readers.valuerefs()
+               if (reader := reference()) is not None and not reader.closed
+               and reader.fs is file_system and reader.path == path]
+    if all(reader.size == current_size for reader in readers) or not is_called_by_duckdb():
+        return current_size
+    size: int = readers[-1].size
+    opened_size = next((reader.size for reader in readers if reader is last_reader), size)
+    if current_size < size or opened_size != size:
+        raise OSError(errno.ESTALE, f"the file's size has changed from {opened_size} to "
+                      f"{current_size} bytes since DuckDB opened it; repeat the query", path)
+    return size

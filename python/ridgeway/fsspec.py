@@ -27,7 +27,7 @@ from ridgeway._arrow_copy import adapt_arrow_copy
 from ridgeway._cache_files import adapt_cache_files, download_cached_copy
 from ridgeway._call_stack import find_wrapper_exception, is_called_by_cache_download
 from ridgeway._contents import Contents, FileReader
-from ridgeway._duckdb_files import check_reader_size, record_reader
+from ridgeway._duckdb_files import record_reader, select_reader_size
 from ridgeway._errors import is_refusal
 from ridgeway._links import (MISSING_PATH_ERRNOS, UNREADABLE_TARGET_ERRNOS, LinkFollower,
                              create_missing_path_error)
@@ -320,9 +320,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)
 
     def size(self, path: str) -> int:
-        size = self.info(path)["size"]
-        check_reader_size(self, path, size)
-        return size
+        return select_reader_size(self, path, self.info(path)["size"])
 
     def sizes(self, paths: Iterable[str]) -> list[int]:
         """Looks up all `paths` in one batch."""

@@ -87,6 +87,38 @@ def test_query_reads_no_prefix_of_a_replaced_file(connection, file_system, direc
     assert connection.sql(f"SELECT count(*) FROM '{url}'").fetchall() == [(10,)]
 
 
+@pytest.mark.parametrize("name, row", [("rows.csv", b"1000\n"), ("rows.json", b'{"range":1000}\n')])
+def test_query_succeeds_beside_an_appender(connection, file_system, directory, name, row):
+    url = f"ridgeway://{directory}/{name}"
+    connection.execute(f"COPY (FROM range(1000, 1010)) TO '{url}'")
+    get_size = file_system.size
+    row_counts = [10]
+
+    def append_and_get_size(path):
+        with file_system.open(path, "ab") as file:
+            file.write(row * 5)
+        row_counts.append(row_counts[-1] + 5)
+        return get_size(path)
+
+    with mock.patch.object(file_system, "size", append_and_get_size):
+        [(row_count,)] = connection.sql(f"SELECT count(*) FROM '{url}'").fetchall()
+    assert len(row_counts) > 1 and row_count in row_counts
+
+
+def test_query_gets_the_size_of_the_version_that_it_has_opened(connection, file_system, directory):
+    url = f"ridgeway://{directory}/rows"
+    file_system.pipe(url, b"former")
+    get_size = file_system.size
+
+    def replace_and_get_size(path):
+        file_system.pipe(path, b"longer contents")
+        return get_size(path)
+
+    with mock.patch.object(file_system, "size", replace_and_get_size):
+        assert connection.sql(f"SELECT size, content FROM read_blob('{url}')").fetchall() == [
+            (6, b"former")]
+
+
 def test_other_callers_get_the_current_size_beside_an_open_reader(file_system, directory):
     file_system.pipe(f"{directory}/rows", b"former")
     with file_system.open(f"{directory}/rows"):
