@@ -39,9 +39,18 @@ The cost is in that load of continuous refusals: a third fewer appends and 60% f
 
 **A spurious `EIO`.** `test_concurrent_calls_on_two_mounts_lose_no_object` failed once with `EIO` from a `pread` that followed such an append. The kernel ignores a failed read-ahead and asks again, but both requests came within the 0.1 s.
 The failure is now delayed until that time has passed, so the second request succeeds. The first version gave new zeros, because the locked page stopped the appenders, which then resumed together with the second request. So a `write` or an invalidation ends the delay.
-To serve the delayed read itself would be wrong: the kernel ignores its size if the read was sent before the append had ended. A read that is no read-ahead thus still gets `EIO`, as after an append that has left a partial page in the cache.
+To serve the delayed read itself would be wrong: the kernel ignores its size if the read was sent before the append had ended. A read that is no read-ahead thus still failed, as after an append that has left a partial page in the cache.
+
+So the failure is now `EINTR`, which says that nothing was read and that the call can be repeated. After 10 s of such failures it is `EIO` again, so that continuous appends hang no reader.
+Python, Go and most tools repeat the call. A program that does not, as with C's `fread`, still gets an error, and a mapping `SIGBUS`.
+
+| Other option | Why it was rejected, by reading |
+| --- | --- |
+| Hold the read until the mount has made the kernel ask for the size | An appender can wait for the read's locked page, and the kernel takes no size during its `write` |
+| `FUSE_CAP_AUTO_INVAL_DATA`, so that each read asks for the size | It does not cover an append between those two requests, and drops the cache after each change of the time |
+| An error that makes the kernel restart the call | FUSE accepts no such code |
 
 **Still open.** The third row also applies to the discard of a killed overwrite, where a model as tester got zeros in 30 of 47,000 reads. To serve those reads from the discarded draft needs another invalidation, with the same effect.
 To fail them would give `EIO` or `SIGBUS` to readers of each discarded file, most of which get the right bytes now. Both were rejected by reading. A private view that keeps the refused bytes would be exact, but open readers would never return to the published ones.
 
-**Tests.** `ReadIsNotShortWhileAnAppendKeepsTheSizeOfDiscardedBytes`, `ReadIsNotShortBeforeTheFirstRequestOfAnAppendThatFollowsADiscard`, `AttributesCorrectTheSizeOnlyAfterTheAppendHasReturned`, `WriteInvalidatesAPageThatWasReadAgainDuringIt`, `test_read_succeeds_after_an_append_that_follows_a_refused_one`.
+**Tests.** `ReadIsNotShortWhileAnAppendKeepsTheSizeOfDiscardedBytes`, `ReadIsNotShortBeforeTheFirstRequestOfAnAppendThatFollowsADiscard`, `AttributesCorrectTheSizeOnlyAfterTheAppendHasReturned`, `WriteInvalidatesAPageThatWasReadAgainDuringIt`, `ReadOfTheEndIsRetriedOnlyUntilATimeout`, `test_read_succeeds_after_an_append_that_follows_a_refused_one`, `test_read_that_the_kernel_does_not_repeat_succeeds_after_a_refused_append`.

@@ -27,4 +27,4 @@ below a missing store emptied the file: the shell's `close` published the trunca
 
 ## A store's path with a link
 
-A model as tester found that the mount compared its store with `/etc/fstab` as text, so a link or `..` in the path hid the line. It now resolves both paths, as fsspec does. `test_store_below_an_unmounted_file_system_takes_no_write` has both cases.
+A model as tester found that the mount compared its store with `/etc/fstab` as text, so a link or `..` in the path hid the line. It now resolves the store's path, [but not the table's](mount-write-waits-for-unrelated-mount.md). `test_store_below_an_unmounted_file_system_takes_no_write` has both cases.

@@ -20,6 +20,9 @@ constexpr size_t kMaxAppendingThreadCount = 16384;
 constexpr Duration kMaxDrainTime = 100ms;
 constexpr Duration kMinIdleTime = 3ms;
 
+constexpr Duration kMaxReadRetryTime = 10s;
+constexpr Duration kMaxReadRetryGap = 1s;  // After it, the reader is taken to have stopped.
+
 }  // namespace
 
 // All threads of other PID namespaces have the id 0, but the kernel serializes one node's writes.
@@ -136,6 +139,15 @@ Async<Status> FileSystem::DelayReadFailure(NodePointer node) {
         [&](auto done) { loop_.StartTimer(kPollInterval, [done] { done(true); }); });
   }
   co_return Status();
+}
+
+// Returns false once the reader should stop repeating, because continuous appends keep the size.
+bool FileSystem::RecordInterruptedRead(OpenFile& file) {
+  const TimePoint now = loop_.Now();
+  std::optional<InterruptedReads>& reads = file.interrupted_reads;
+  if (!reads || now - reads->last_at > kMaxReadRetryGap) reads = InterruptedReads{now, now};
+  reads->last_at = now;
+  return now - reads->first_at < kMaxReadRetryTime;
 }
 
 }  // namespace ridgeway::mount

@@ -146,9 +146,11 @@ class FileSystem {
   Async<Result<HandleId>> Open(NodeId id, OpenMode mode, ThreadId thread = 0);
   // On success, it has called `deliver` once, on a worker thread. `is_within_kernel_size` means
   // that the kernel sends this request only for an `offset` below its own size of the file.
+  // It calls `request_retry`, if that is not null, before a failure that a repetition can avoid.
   Async<Status> Read(HandleId handle_id, uint64_t offset, size_t byte_count,
                      std::function<void(std::string_view)> deliver,
-                     bool is_within_kernel_size = false);
+                     bool is_within_kernel_size = false,
+                     std::function<void()> request_retry = nullptr);
   // A failure changes nothing, except that it discards an overwrite.
   Async<Status> Write(HandleId handle_id, WriteRequest request);
   // Optional. The first precedes the requests of each `write`, and the second any other request
@@ -250,6 +252,7 @@ class FileSystem {
   std::shared_ptr<Contents> CreateContents(const Entry& entry) const;
   void ReplaceDraft(OpenFile& file, Draft draft);
   void DropUntruncatedDraft(OpenFile& file);
+  Async<bool> FreeUntruncatedDrafts();
   bool AdoptUncertainUpdate(Node& node, const Entry& entry);
   bool AdoptEntry(Node& node, const Entry& entry);
   void AdoptOtherVersion(Node& node, const Entry& entry);
@@ -269,7 +272,7 @@ class FileSystem {
   Async<Result<uint64_t>> WriteDraft(Handle& handle, const WriteRequest& request,
                                      std::shared_ptr<AppendCall> call);
   Async<Status> ChangeDraft(Handle& handle, ChangeKind kind, std::optional<ThreadId> thread,
-                            const DraftChange& change);
+                            const DraftChange& change, const Draft* retained_draft = nullptr);
   Async<Status> Truncate(Handle& handle, uint64_t size, ChangeKind kind, ThreadId thread);
   Async<Status> BeginOverwrite(Handle& handle, ThreadId thread);
 
@@ -279,6 +282,7 @@ class FileSystem {
   Async<Status> DetectAppendEnd(NodePointer node, ThreadId thread, const Handle* caller);
   Async<Status> DrainAppends(NodePointer node);
   Async<Status> DelayReadFailure(NodePointer node);
+  bool RecordInterruptedRead(OpenFile& file);
 
   // publication.cc. All require the node's lock.
   Async<Status> Publish(NodePointer node,

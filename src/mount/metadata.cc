@@ -59,7 +59,8 @@ Async<Result<NodeInfo>> FileSystem::ChangeMetadata(NodeId id, MetadataChange cha
     RIDGEWAY_CO_RETURN_IF_ERROR(co_await UpdateMetadata(node, build_update));
   }
   if (defers_time) {
-    node->file->mtime_ns = *change.mtime_ns;
+    // Other hosts may have seen the stored time with the former bytes.
+    node->file->mtime_ns = *change.mtime_ns + (stores_time && change.uses_current_time ? 1 : 0);
     node->file->has_reported_mtime = false;
     node->file->has_explicit_mtime = !change.uses_current_time;
   }

@@ -12,6 +12,7 @@
 
 #include "base/time.h"
 #include "mount/data/draft.h"
+#include "runtime/event_loop.h"
 
 namespace ridgeway::mount {
 
@@ -76,8 +77,17 @@ struct PartialAppend {
 
 // A draft as it was before a truncation.
 struct UntruncatedDraft {
+  UntruncatedDraft(Draft former_draft, EventLoop& loop)
+      : draft(std::move(former_draft)), expiry_timer(loop) {}
+
   Draft draft;
-  TimePoint truncated_at;
+  Timer expiry_timer;
+};
+
+// Consecutive reads of a file's end that the kernel would have padded with zeros.
+struct InterruptedReads {
+  TimePoint first_at;
+  TimePoint last_at;
 };
 
 enum class ChangeKind : uint8_t {
@@ -168,6 +178,7 @@ struct OpenFile {
   // The last discard, or reply with the smaller size. The next append's offset supersedes it.
   std::optional<TimePoint> size_corrected_at;
   std::optional<TimePoint> write_started_at;  // Of a `write` whose first request has not arrived.
+  std::optional<InterruptedReads> interrupted_reads;
 
   // These two are reset when no handle remains that could have a writable mapping.
   bool is_mapped = false;  // The kernel has sent pages of a shared mapping.

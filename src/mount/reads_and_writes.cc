@@ -39,7 +39,7 @@ bool HasUnstoredBlock(const OpenFile& file, uint64_t offset, size_t byte_count) 
 
 Async<Status> FileSystem::Read(HandleId handle_id, uint64_t offset, size_t byte_count,
                                std::function<void(std::string_view)> deliver,
-                               bool is_within_kernel_size) {
+                               bool is_within_kernel_size, std::function<void()> request_retry) {
   const Handle& handle = handles_.at(handle_id);  // Once `deliver` has run, Release may destroy it.
   RIDGEWAY_CO_RETURN_IF_ERROR(handle.error);
   const NodePointer node = handle.node;
@@ -54,26 +54,28 @@ Async<Status> FileSystem::Read(HandleId handle_id, uint64_t offset, size_t byte_
       (file.IsAppending(loop_.Now()) ||
        loop_.Now() - *file.size_exceeded_at < kMaxSizeCorrectionDelay)) {
     std::ignore = co_await DelayReadFailure(node);
+    // No reply is safe, and a longer delay could block an appender that keeps the kernel's size.
+    if (request_retry && RecordInterruptedRead(*node->file)) {
+      request_retry();
+      co_return Status(ErrorCode::kIoError);
+    }
     spdlog::warn("cannot read the end of {}, because the kernel has the size of discarded bytes",
                  QuoteText(calls_.GetPath(Target(node))));
     co_return Status(ErrorCode::kIoError);
   }
+  if (offset + byte_count > node->file->draft.size()) node->file->interrupted_reads.reset();
   if (node->file->has_recent_invalidation) {
     auto& range = node->file->reloaded_range;
     if (!range) range.emplace(offset, offset);
     range = {std::min(range->first, offset), std::max(range->second, offset + byte_count)};
   }
-  if (OpenFile& file = *node->file; file.untruncated) {
-    if (loop_.Now() - file.untruncated->truncated_at >= kMaxTruncationOverlap) {
-      DropUntruncatedDraft(file);
-    } else if (is_within_kernel_size && offset >= file.draft.size()) {
-      // It overlaps the truncation. The reader would get the zeros that pad an empty reply.
-      const Status status =
-          co_await ReadDraft(file.untruncated->draft, offset, byte_count, deliver);
-      if (status.ok()) {
-        InvalidatePages(*node, offset);  // The truncation may have missed these pages.
-        co_return status;
-      }
+  if (const OpenFile& file = *node->file;
+      file.untruncated && is_within_kernel_size && offset >= file.draft.size()) {
+    // It overlaps the truncation. The reader would get the zeros that pad an empty reply.
+    const Status status = co_await ReadDraft(file.untruncated->draft, offset, byte_count, deliver);
+    if (status.ok()) {
+      InvalidatePages(*node, offset);  // The truncation may have missed these pages.
+      co_return status;
     }
   }
   Status status = co_await ReadDraft(node->file->draft, offset, byte_count, deliver);
@@ -221,9 +223,11 @@ Async<Status> FileSystem::ReloadDraft(NodePointer node, bool is_append) {
   co_return Status();
 }
 
-// `thread` is absent for the pages of a mapping.
+// `thread` is absent for the pages of a mapping. `retained_draft`, unless null, is a copy of the
+// draft that the caller keeps. No worker then shares its objects, so its destruction frees them.
 Async<Status> FileSystem::ChangeDraft(Handle& handle, ChangeKind kind,
-                                      std::optional<ThreadId> thread, const DraftChange& change) {
+                                      std::optional<ThreadId> thread, const DraftChange& change,
+                                      const Draft* retained_draft) {
   const NodePointer node = handle.node;
   OpenFile& file = *node->file;
   const bool is_append = kind == ChangeKind::kAppends;
@@ -234,12 +238,26 @@ Async<Status> FileSystem::ChangeDraft(Handle& handle, ChangeKind kind,
     const pid_t process_id = co_await RunOnWorker([&] { return host_.GetProcessId(*thread); });
     file.overwrite->is_killed_by_process[process_id] = false;
   }
-  DropUntruncatedDraft(file);
+  std::optional<Draft> untruncated_draft;
+  if (file.untruncated) untruncated_draft = std::move(file.untruncated->draft);
+  file.untruncated.reset();
   Status status;
   for (bool is_reloaded = false;; is_reloaded = true) {
     Draft draft = file.draft;
-    status = co_await RunOnWorker([&] { return change(draft); });
-    ReplaceDraft(file, std::move(draft));
+    const auto apply_change = [&] {
+      untruncated_draft.reset();  // The change may need its space.
+      return change(draft);
+    };
+    status = co_await RunOnWorker(apply_change);
+    if (status.code() == ErrorCode::kNoSpace) {
+      const bool has_freed = co_await FreeUntruncatedDrafts();
+      if (has_freed) status = co_await RunOnWorker(apply_change);
+    }
+    if (retained_draft != nullptr && retained_draft->HasSameObjects(file.draft)) {
+      file.draft = std::move(draft);
+    } else {
+      ReplaceDraft(file, std::move(draft));
+    }
     if (is_reloaded || status.code() != ErrorCode::kIoError || file.overwrite) break;
     status = co_await ReloadDraft(node, is_append);
     if (!status.ok()) break;
@@ -267,9 +285,11 @@ Async<Status> FileSystem::Truncate(Handle& handle, uint64_t size, ChangeKind kin
   const DraftChange truncate = [&](Draft& draft) { return draft.Truncate(size); };
   OpenFile& file = *handle.node->file;
   Draft former = file.draft;
-  const Status status = co_await ChangeDraft(handle, kind, thread, truncate);
+  const Status status = co_await ChangeDraft(handle, kind, thread, truncate, &former);
   const bool has_shrunk = status.ok() && size < former.size();
-  file.untruncated.emplace(std::move(former), loop_.Now());
+  file.untruncated.emplace(std::move(former), loop_);
+  file.untruncated->expiry_timer.Start(kMaxTruncationOverlap,
+                                       [this, &file] { DropUntruncatedDraft(file); });
   if (!has_shrunk) DropUntruncatedDraft(file);
   RIDGEWAY_CO_RETURN_IF_ERROR(status);
   auto& indexes = file.unstored_block_indexes;

@@ -34,6 +34,21 @@ void FileSystem::DropUntruncatedDraft(OpenFile& file) {
   file.untruncated.reset();
 }
 
+// Closes the objects that all files have kept from before a truncation. Returns false without any.
+Async<bool> FileSystem::FreeUntruncatedDrafts() {
+  std::vector<Draft> drafts;
+  for (const auto& [handle_id, handle] : handles_) {
+    std::optional<UntruncatedDraft>& untruncated = handle.node->file->untruncated;
+    if (untruncated) drafts.push_back(std::move(untruncated->draft));
+    untruncated.reset();
+  }
+  if (drafts.empty()) co_return false;
+  co_return co_await RunOnWorker([&] {
+    drafts.clear();
+    return true;
+  });
+}
+
 // Makes `entry` that of the node if it results from an update of the node's current draft.
 bool FileSystem::AdoptUncertainUpdate(Node& node, const Entry& entry) {
   OpenFile& file = *node.file;

@@ -49,7 +49,8 @@ std::string ResolvePath(const std::string& path) {
   return error ? path : resolved.string();
 }
 
-// Fails if /etc/fstab puts `directory` on a file system that is not mounted.
+// Fails if /etc/fstab puts `directory` on a file system that is not mounted. It does not resolve
+// the table's paths, because a call on an unrelated file system may hang.
 Status CheckMounted(const std::string& directory) {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(_PATH_MNTTAB, "re"), endmntent);
   mntent entry{};
@@ -57,9 +58,10 @@ Status CheckMounted(const std::string& directory) {
   const std::string resolved_directory = ResolvePath(directory);
   while (table && getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
     if (entry.mnt_dir[0] != '/') continue;
-    const Result<std::string> mount_point = NormalizePath(ResolvePath(entry.mnt_dir));
+    const Result<std::string> mount_point = NormalizePath(entry.mnt_dir);
     if (!mount_point.ok() || IsRootPath(*mount_point) ||
-        !HasPathPrefix(resolved_directory, *mount_point)) {
+        !(HasPathPrefix(resolved_directory, *mount_point) ||
+          HasPathPrefix(directory, *mount_point))) {
       continue;
     }
     struct statx attributes {};

@@ -95,10 +95,13 @@ void Read(fuse_req_t request, fuse_ino_t, size_t byte_count, off_t offset, fuse_
   RequestContext& context = GetContext(request);
   const bool is_within_kernel_size =
       !(file->flags & O_DIRECT) && context.protocol_minor_version >= kBoundedReadMinorVersion;
+  // The kernel repeats only a read-ahead. Its callers repeat a call that has failed with EINTR.
+  const auto needs_retry = std::make_shared<bool>(false);
   Run(context,
-      context.file_system.Read(file->fh, offset, byte_count, deliver, is_within_kernel_size),
-      [request](const Status& status) {
-        if (!status.ok()) fuse_reply_err(request, ToErrorNumber(status));
+      context.file_system.Read(file->fh, offset, byte_count, deliver, is_within_kernel_size,
+                               [needs_retry] { *needs_retry = true; }),
+      [request, needs_retry](const Status& status) {
+        if (!status.ok()) fuse_reply_err(request, *needs_retry ? EINTR : ToErrorNumber(status));
       });
 }
 

@@ -27,7 +27,7 @@ inline void ReplyWithStatus(fuse_req_t request, const Status& status) {
 template <typename T, typename Callback>
 void Run(RequestContext& context, Async<T> operation, Callback done) {
   ++context.pending_count;
-  Spawn(std::move(operation), [&context, done](const T& result) {
+  Spawn(std::move(operation), [&context, done = std::move(done)](const T& result) {
     done(result);
     --context.pending_count;
   });

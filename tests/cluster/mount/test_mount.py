@@ -10,6 +10,7 @@ import shutil
 import signal
 import stat
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -557,3 +558,43 @@ echo stored > point/file
 cat point/file
 umount point
 """) == "refused\nstored\n"
+
+
+@pytest.mark.skipif(not os.path.exists("/etc/fstab"), reason="needs /etc/fstab")
+def test_first_write_does_not_wait_for_an_unrelated_file_system(cluster, directory, tmp_path):
+    assert run_in_namespaces(cluster, tmp_path, f"""
+mkdir point paused
+echo "none $PWD/paused/home tmpfs defaults 0 0" > fstab
+mount --bind fstab /etc/fstab
+ridgeway mount point --root {directory} --object-store objects
+ridgeway mount paused --root {directory} --foreground &
+until grep -q "$PWD/paused " /proc/self/mounts; do sleep 0.05; done
+ls paused
+kill -STOP $!
+echo stored > point/file
+kill -CONT $!
+cat point/file
+umount point paused
+""") == "stored\n"
+
+
+@pytest.mark.parametrize("statement", [
+    "assert os.pwrite(spill, bytes(4 << 20), 0) == 4 << 20",
+    "assert os.write(other, bytes(4 << 20)) == 4 << 20",
+    "while os.statvfs('store').f_bavail < 1024: time.sleep(0.05)"],
+    ids=["same_file", "other_file", "idle"])
+def test_ftruncate_frees_unpublished_bytes(cluster, directory, tmp_path, statement):
+    (tmp_path / "truncate.py").write_text(f"""
+import os, time
+spill, other = (os.open(f"point/{{name}}", os.O_RDWR | os.O_CREAT) for name in ("spill", "other"))
+assert os.write(spill, bytes(16 << 20)) < 16 << 20
+os.ftruncate(spill, 0)
+{statement}
+""")
+    run_in_namespaces(cluster, tmp_path, f"""
+mkdir point store
+mount -t tmpfs -o size=8m none store
+ridgeway mount point --root {directory} --object-store store/objects
+timeout 60 {sys.executable} truncate.py
+umount point
+""")

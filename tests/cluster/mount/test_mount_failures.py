@@ -508,6 +508,21 @@ def test_read_succeeds_after_an_append_that_follows_a_refused_one(mount, client,
         assert os.pread(reader.fileno(), 20, 0) == b"first last"
 
 
+def test_read_that_the_kernel_does_not_repeat_succeeds_after_a_refused_append(mount, client,
+                                                                              directory):
+    """An append leaves a partial page until its invalidation, which prevents a read-ahead."""
+    for index in range(8):
+        path = mount / str(index)
+        path.write_bytes(b"first ")
+        with open(path, "rb", 0) as reader, open(path, "ab", 0) as appender:
+            refused = open(path, "ab", 0)
+            refused.write(b"refused " * 10)
+            with refuse_commits(client, directory), expect_errno(errno.EROFS):
+                refused.close()
+            appender.write(b"last")
+            assert os.pread(reader.fileno(), 20, 0) == b"first last"
+
+
 def test_write_to_a_stored_file_creates_no_store(create_mount, mount, tmp_path):
     (mount / "file").write_bytes(b"former")
     late_mount = create_mount(store=tmp_path / "nfs/objects")

@@ -381,6 +381,17 @@ def test_current_time_of_a_file_with_unpublished_bytes_is_stored(mount, other_mo
     assert os.stat(other_mount / "lock").st_mtime_ns >= attributes.st_mtime_ns
 
 
+def test_publication_after_touch_has_a_later_time(mount, other_mount):
+    (mount / "state").write_bytes(b"step=1")
+    with open(mount / "state", "r+b", 0) as file:
+        file.write(b"step=2")
+        os.utime(mount / "state")
+        former_time_ns = os.stat(other_mount / "state").st_mtime_ns
+        assert (other_mount / "state").read_bytes() == b"step=1"
+        os.fstat(file.fileno())
+    assert os.stat(other_mount / "state").st_mtime_ns > former_time_ns
+
+
 @pytest.mark.xfail(strict=True, reason="the kernel answers from the mode alone")
 def test_access_reports_a_seal(mount, client, directory):
     client.mkdir(f"{directory}/sealed")

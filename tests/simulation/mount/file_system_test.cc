@@ -401,6 +401,36 @@ TEST(FileSystemTest, ReadIsNotShortWhileAnAppendKeepsTheSizeOfDiscardedBytes) {
   EXPECT_EQ(mount.ReadHandle(reader), "ab");
 }
 
+TEST(FileSystemTest, ReadOfTheEndIsRetriedOnlyUntilATimeout) {
+  Scenario scenario;
+  scenario.Create("/log");
+  MemoryStore store;
+  SimulatedMount mount(scenario, store, Options(), 300ms);
+  const HandleId reader = mount.OpenFile("log", kReadOnly);
+  const HandleId first = mount.OpenFile("log", kAppendOnly);
+  const HandleId second = mount.OpenFile("log", kAppendOnly);
+  ASSERT_TRUE(mount.Run(mount->Write(first, {0, "lost", true})).ok());
+  DropRequests(scenario, 1);
+  ASSERT_FALSE(mount.Run(mount->Close(first)).ok());
+  uint64_t kernel_size = 4;
+  const auto append_and_read = [&] {
+    EXPECT_TRUE(mount.Run(mount->Write(second, {kernel_size++, "a", true})).ok());
+    bool needs_retry = false;
+    const auto request_retry = [&] { needs_retry = true; };
+    EXPECT_FALSE(mount
+                     .Run(mount->Read(
+                         reader, 0, 4096, [](auto) {}, true, request_retry))
+                     .ok());
+    return needs_retry;
+  };
+  int retry_count = 0;
+  while (retry_count < 200 && append_and_read()) ++retry_count;  // Each takes 0.1 s.
+  EXPECT_GT(retry_count, 50);
+  EXPECT_LT(retry_count, 200);
+  scenario.simulator().RunFor(2s);
+  EXPECT_TRUE(append_and_read());
+}
+
 TEST(FileSystemTest, ReadIsNotShortBeforeTheFirstRequestOfAnAppendThatFollowsADiscard) {
   Scenario scenario;
   scenario.Create("/log");
