@@ -1,4 +1,4 @@
-# Three combination checkers failed on correct behavior
+# Four combination checkers failed on correct behavior
 
 **Found by** new seeds, the first two at 01a5a2cb. With the corrections alone, the seeds ran to their ends and passed.
 
@@ -26,3 +26,10 @@ dropped timestamps, and a queue takes none at a delay of 0. It now also accepts 
 
 **Open, from the code alone.** For the same reason, a location that was queued at a delay of 0 and is still there at a raise waits the new delay from the raise, not from its release. That frees
 nothing early. The checker still reports it if it occurs without a restart.
+
+## "A file has object 75, which was freed" (seed 2933900850, on a later commit)
+
+An import without the admin role wrote a location 0.9 s after its release and delivery, at a delay of 0. The manual does not protect such a file, and the model exempts it and its clones.
+A later clone staged two copies of it in one commit. The model took each for the other's intact source.
+
+It now ignores the new files of the same commit until it has classified them, both for the exemption and for the check that a copy has a source.

@@ -65,7 +65,7 @@ class ObjectStore {
   void RecordDuplicate(EntryId id, const EntryView& entry, ObjectId object, bool is_new);
   bool IsWithinDelay(const Object& object) const;
   bool HasFile(absl::FunctionRef<bool(const std::pair<const EntryId, EntryView>&)> is_match) const;
-  bool HasOtherMarkedFile(ObjectId object, EntryId copy_id, bool counts_orphans) const;
+  bool HasOtherMarkedFile(ObjectId object, EntryId copy_id) const;
   void UpdateOwners(const ShardView& before, const ShardView& after);
   void FreeDeliveredObjects(const CallRecord& call);
 
