@@ -1,19 +1,28 @@
-# A standby refused the exports of its source, and `restore --path` inherited nothing
+# A standby refuses the exports of its source, and `restore --path` inherited nothing
 
-The first is a regression of [an earlier fix](export-date-covers-other-lines.md), and the second one of its open cases. A model as tester found both.
+The first is a regression of [an earlier fix](export-date-covers-other-lines.md), and stays open. The second was one of that fix's open cases. A model as tester found both.
 
-**Cause.** A restored cluster knew only a time before which another cluster may have freed data. It could not recognize that cluster's exports. The time was part of the settings, which `--path` must not set.
+**Cause.** A restored cluster knows only a time before which another cluster may have freed data. It cannot recognize that cluster's exports. The time was part of the settings, which `--path` must not set.
 
-**Fix.** The shards keep a record of its own, which every restore of another cluster's backup adds to. It names that cluster, the digits and the time that an export would have had at the backup, and the backup's delay.
-An export with those digits counts if it is later than the backup, and younger than the delay, as a later backup would. It never counts against the standby's own forgotten deliveries, nor after a backup of a second cluster.
+**Fix of the second.** The shards keep the time beside the settings, and every restore of another cluster's backup raises it.
 
 **Cost.** After `restore --path` from a cluster that has used its queue, imports are guarded, and refuse inputs that may be older than that backup.
 
-**Still open.**
+**The attempt for the first, which was reverted.** The shards also stored the source's id, the digits and the time that an export would have had at the backup, and the backup's delay.
+An export with those digits counted if it was later than the backup and younger than that delay. A model as tester then made a standby import freed data with status 0, in three ways that the refusal had prevented:
 
-- If the source lowers its delay after the backup, the standby accepts an export whose data is freed within the former delay. No input can tell of a change after it was written, and a restore has the same limit. The refusal of every export had hidden that; 0.3.0 accepts it too.
-- A backup of 0.3.0 lacks the digits. A merge of a new backup supplies them.
-- A cluster that 0.3.0 has restored has no record. The upgrade could date one. But it would name no source, so each existing standby would refuse its mirrors for ever, and its operator would turn to `--accept-freed-data`, which also ends the exact check.
+| Trigger | Result of the repair |
+| --- | --- |
+| The export passes the delay during the mirror | A second check after the last write failed the mirror. That left the suspension `shared-locations` after a rename, which a new mirror did not end |
+| The source's queue was off at the backup | Fixed, by storing the delay in that case too |
+| The source lowers its delay after the backup | No repair |
+
+An export could carry the delay of its own time. But the source can lower it after the export, and the new delay applies to every queued location. No file can record a later change, so only a request to the source could prove that the data exists.
+A refusal is less severe than a loss, so the acceptance, its fields and the second check are deleted.
+
+**Also open.**
+
+- A cluster that 0.3.0 has restored has no time. The upgrade could set one. But each existing standby would then refuse its mirrors for ever, and its operator would turn to `--accept-freed-data`, which also ends the exact check.
 - A fork is a copy of its origin's state, so nothing that the two derive from that state tells their exports apart.
 
-**Tests.** The four `test_standby_*` and `test_import_refuses_a_freed_location_after_the_restore_of_a_path` in `test_inherited_garbage_settings.py`, and `test_standby_from_an_old_backup_mirrors_its_source`.
+**Tests.** In `test_inherited_garbage_settings.py`: `test_import_refuses_a_freed_location_after_the_restore_of_a_path`, `test_standby_refuses_a_file_that_was_freed_at_a_lower_delay`, and the expected failure `test_standby_mirrors_a_new_export_of_its_source`.

@@ -74,7 +74,8 @@ void GarbageQueue::Configure(const pb::GarbageSettings& settings) {
 }
 
 void GarbageQueue::InheritDeliveries(const pb::InheritedDeliveries& deliveries) {
-  MergeInheritedDeliveries(deliveries, *header_.mutable_inherited_deliveries());
+  if (deliveries.release_time_us() > header_.inherited_deliveries().release_time_us())
+    *header_.mutable_inherited_deliveries() = deliveries;
 }
 
 bool GarbageQueue::Suspend(std::string_view reason, bool records_start, uint64_t fence_id) {
@@ -302,19 +303,6 @@ void GarbageQueue::FlushTail(EntryTree& tree) {
     start = end;
   }
   tail_.clear();
-}
-
-void MergeInheritedDeliveries(const pb::InheritedDeliveries& added,
-                              pb::InheritedDeliveries& merged) {
-  if (added.release_time_us() == 0) return;
-  const int64_t release_time_us = std::max(added.release_time_us(), merged.release_time_us());
-  if (merged.release_time_us() != 0 && merged.cluster_id() != added.cluster_id()) {
-    merged.Clear();
-  } else if (std::pair(added.release_time_us(), added.export_mtime_ns()) >
-             std::pair(merged.release_time_us(), merged.export_mtime_ns())) {
-    merged = added;
-  }
-  merged.set_release_time_us(release_time_us);
 }
 
 std::vector<Location> SubtractLocations(std::span<const Location> locations,

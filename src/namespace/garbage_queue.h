@@ -130,10 +130,6 @@ class GarbageQueue {
   std::optional<int64_t> unrecorded_release_time_us_;
 };
 
-// Idempotent and commutative. Ignores an `added` without a release time.
-void MergeInheritedDeliveries(const pb::InheritedDeliveries& added,
-                              pb::InheritedDeliveries& merged);
-
 // Returns those of `locations` that `excluded` lacks.
 std::vector<Location> SubtractLocations(std::span<const Location> locations,
                                         std::span<const Location> excluded);

@@ -41,17 +41,6 @@ Result<std::optional<int64_t>> FindForgottenReleaseAgeUs(Session& session,
   return std::optional(age_us);
 }
 
-// An export of the restored backups' cluster is as safe as a later backup of it would be: if it is
-// younger than that cluster's delay.
-bool IsCurrentExportOfSource(const pb::InheritedDeliveries& inherited, int64_t mtime_ns,
-                             int64_t now_ns) {
-  const ExportClock source_clock{.remainder_ns =
-                                     inherited.export_mtime_ns() % ExportClock::kModulusNs};
-  const auto age_s = static_cast<uint64_t>(std::abs(now_ns - mtime_ns) / 1'000'000'000);
-  return inherited.export_mtime_ns() != 0 && source_clock.IsExportMtime(mtime_ns) &&
-         mtime_ns > inherited.export_mtime_ns() && age_s < inherited.delay_s();
-}
-
 }  // namespace
 
 Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
@@ -61,17 +50,13 @@ Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
   RIDGEWAY_ASSIGN_OR_RETURN(
       queues, is_restricted ? DescribeRestrictedQueues(session) : DescribeGarbageQueues(session));
   std::optional<int64_t> time_ns;
-  const pb::InheritedDeliveries inherited = GetInheritedDeliveries(queues);
-  if (GetNewestSettings(queues).version() == 0 && inherited.release_time_us() == 0) return time_ns;
+  const int64_t inherited_time_us = GetInheritedDeliveries(queues).release_time_us();
+  if (GetNewestSettings(queues).version() == 0 && inherited_time_us == 0) return time_ns;
   // The shards report ages. An export is dated by the cluster's clock, and a listing by any.
   RIDGEWAY_ASSIGN_OR_RETURN(clock, FetchExportClock(session));
   const int64_t local_time_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
   int64_t now_ns = clock.issue_time_ns.value_or(local_time_ns);
   if (!has_export_lines) now_ns = std::max(now_ns, local_time_ns);
-  const int64_t inherited_time_us =
-      has_export_lines && IsCurrentExportOfSource(inherited, source.mtime_ns().value_or(0), now_ns)
-          ? 0
-          : inherited.release_time_us();
   for (const pb::GarbageReply& queue : queues) {
     if (inherited_time_us != 0) {
       const int64_t clock_offset_ns =
@@ -85,27 +70,6 @@ Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
   const bool is_dated = !has_export_lines || clock.IsExportMtime(source.mtime_ns().value_or(0));
   if (is_dated && source.mtime_ns() > time_ns) time_ns.reset();
   return time_ns;
-}
-
-Result<bool> IsCurrentExportOfRestoredCluster(Session& session, const ImportSource& source,
-                                              bool is_restricted) {
-  RIDGEWAY_ASSIGN_OR_RETURN(
-      queues, is_restricted ? DescribeRestrictedQueues(session) : DescribeGarbageQueues(session));
-  const pb::InheritedDeliveries inherited = GetInheritedDeliveries(queues);
-  if (inherited.export_mtime_ns() == 0) return false;
-  RIDGEWAY_ASSIGN_OR_RETURN(clock, FetchExportClock(session));
-  const int64_t local_time_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
-  return IsCurrentExportOfSource(inherited, source.mtime_ns().value_or(0),
-                                 clock.issue_time_ns.value_or(local_time_ns));
-}
-
-Status CheckExportHasNotExpired(Session& session, const ImportSource& source, bool is_restricted) {
-  RIDGEWAY_ASSIGN_OR_RETURN(is_current,
-                            IsCurrentExportOfRestoredCluster(session, source, is_restricted));
-  if (is_current) return {};
-  return MakeArgumentError(
-      "the export has passed the garbage delay of its cluster during the import, so the data of "
-      "the imported files may have been freed; mirror a new export, or verify their data");
 }
 
 // A line with a version changes only a file that is still as the input describes it.
@@ -132,8 +96,7 @@ Status MakeForgottenLocationError(const EntryRecord& record, const ImportOptions
       "{} would get locations that may have been freed: the shards have forgotten earlier "
       "deliveries of the garbage queue, and neither the line's mtime_ns nor the input's "
       "modification time is later (a pipe has none, and neither a future mtime_ns nor the time of "
-      "an export's copy or of another cluster's export counts, except for a restored backup's "
-      "cluster within its garbage delay); {}",
+      "an export's copy or of another cluster's export counts); {}",
       QuoteText(record.path), remedy);
 }
 

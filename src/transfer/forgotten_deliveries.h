@@ -22,13 +22,6 @@ Result<std::optional<int64_t>> FindForgottenReleaseTimeNs(Session& session,
                                                           bool has_export_lines,
                                                           bool is_restricted);
 
-// True if FindForgottenReleaseTimeNs trusts `source` as a recent export of the cluster whose
-// backups were restored. No suspension stops that cluster's collectors, so an import that has
-// relied on it calls CheckExportHasNotExpired after its last write.
-Result<bool> IsCurrentExportOfRestoredCluster(Session& session, const ImportSource& source,
-                                              bool is_restricted);
-Status CheckExportHasNotExpired(Session& session, const ImportSource& source, bool is_restricted);
-
 bool MayHaveForgottenLocation(const EntryRecord& record, const ImportOptions& options);
 
 Status MakeForgottenLocationError(const EntryRecord& record, const ImportOptions& options);

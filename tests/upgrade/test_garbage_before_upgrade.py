@@ -75,26 +75,3 @@ def test_import_accepts_a_new_export_after_an_old_leader_has_forgotten_a_deliver
             export_data(cluster, tmp_path / "export.jsonl")
             client.delete("/data/2")
         cluster.run("import", tmp_path / "export.jsonl")
-
-
-@pytest.mark.upgrades_from("0.3.0")
-@pytest.mark.parametrize("merges_current_backup", [
-    True, pytest.param(False, marks=expect_failure("that backup does not identify the exports"))])
-def test_standby_from_an_old_backup_mirrors_its_source(tmp_path, merges_current_backup):
-    with (run_current_cluster(tmp_path / "source") as source,
-          run_current_cluster(tmp_path / "standby") as standby):
-        with convert_setup_assertions():
-            source.run("garbage", "enable", "--delay", 3600)
-            source.run("mkdir", "/data")
-            for object_id in [1, 2]:
-                source.run("create", f"/data/{object_id}", "--location", f"7:{object_id}")
-            source.run("rm", "/data/2")
-            subprocess.run([PREVIOUS.get_program_path("ridgeway"), "--config", source.config_path,
-                            "backup", tmp_path / "backup"], check=True)
-            standby.run("restore", tmp_path / "backup")
-            if merges_current_backup:
-                source.run("backup", tmp_path / "backup")
-                standby.run("restore", tmp_path / "backup", "--merge")
-            source.run("mv", "/data/1", "/data/renamed")
-            export_data(source, tmp_path / "export.jsonl")
-        standby.run("import", tmp_path / "export.jsonl", "--mirror", "/data")

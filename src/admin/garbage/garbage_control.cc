@@ -7,7 +7,6 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/feature_version.h"
-#include "namespace/garbage_queue.h"
 #include "protocol/garbage_messages.h"
 #include "shard/recovery/suspension.h"
 
@@ -188,8 +187,10 @@ pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies) {
 
 pb::InheritedDeliveries GetInheritedDeliveries(const GarbageReplies& replies) {
   pb::InheritedDeliveries deliveries;
-  for (const pb::GarbageReply& reply : replies)
-    MergeInheritedDeliveries(reply.header().inherited_deliveries(), deliveries);
+  for (const pb::GarbageReply& reply : replies) {
+    if (reply.header().inherited_deliveries().release_time_us() > deliveries.release_time_us())
+      deliveries = reply.header().inherited_deliveries();
+  }
   return deliveries;
 }
 

@@ -29,7 +29,7 @@ int64_t GetFreedReleaseTimeUs(const pb::GarbagePositions& positions, int64_t now
       positions.next_sequences(), [](const auto& item) { return item.second > 0; });
   // A backup of a release up to 0.3.0 omits what its cluster has inherited.
   const bool lacks_inherited_time =
-      positions.settings().inherited_version() != 0 && positions.export_mtime_ns() == 0;
+      positions.settings().inherited_version() != 0 && !positions.has_inherited_release_time_us();
   const bool may_have_freed_data =
       lacks_inherited_time || (has_queued_locations && positions.settings().version() > 0);
   return std::max(positions.inherited_release_time_us(),
@@ -211,13 +211,9 @@ Status RestoreGuard::EndSuspension(bool expects_sharing, const LocationSelection
 }
 
 Status RestoreGuard::InheritDeliveries() const {
-  const pb::GarbagePositions& positions = metadata_.garbage();
   pb::InheritedDeliveries deliveries;
-  deliveries.set_release_time_us(GetFreedReleaseTimeUs(positions, start_time_us_));
+  deliveries.set_release_time_us(GetFreedReleaseTimeUs(metadata_.garbage(), start_time_us_));
   if (is_same_cluster_ || may_have_old_nodes_ || deliveries.release_time_us() == 0) return {};
-  deliveries.set_cluster_id(metadata_.cluster_id());
-  deliveries.set_export_mtime_ns(positions.export_mtime_ns());
-  deliveries.set_delay_s(positions.settings().delay_s());
   return AddInheritedDeliveries(session_, deliveries);
 }
 

@@ -25,7 +25,6 @@
 #include "cli/commands/commands.h"
 #include "protocol/frame.h"
 #include "shard/cut/scan_cuts.h"
-#include "transfer/export_mtime.h"
 
 namespace ridgeway {
 namespace {
@@ -166,9 +165,6 @@ Result<std::unique_ptr<ClusterCut>> BeginBackup(Session& session, const BackupAr
   pb::GarbagePositions garbage_positions;
   RIDGEWAY_ASSIGN_OR_RETURN(
       cut, BeginCutAfterPositions(session, arguments.skips_unavailable, garbage_positions));
-  // Without the date, a restored cluster trusts no export of this one.
-  if (const auto clock = FetchExportClock(session); clock.ok() && clock->issue_time_ns)
-    garbage_positions.set_export_mtime_ns(clock->MakeExportMtimeNs(*clock->issue_time_ns));
   metadata = CollectClusterMetadata(security, *cut);
   *metadata.mutable_garbage() = std::move(garbage_positions);
   RIDGEWAY_RETURN_IF_ERROR(writer.AddMetadata(metadata));

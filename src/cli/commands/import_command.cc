@@ -113,12 +113,6 @@ Result<ImportSummary> ImportIndexedInput(Session& session, const ClientConfig& c
   }
   std::optional<ImportSummary> summary;
   const auto write_entries = [&](ImportOptions guarded_options) -> Status {
-    bool can_expire = false;
-    if (!arguments.accepts_freed_data && first_pass->HasExportLines()) {
-      RIDGEWAY_ASSIGN_OR_RETURN(is_current, IsCurrentExportOfRestoredCluster(
-                                                session, source, guard == GuardKind::kReadOnly));
-      can_expire = is_current;
-    }
     if (!arguments.accepts_freed_data) {
       RIDGEWAY_ASSIGN_OR_RETURN(
           time_ns, FindForgottenReleaseTimeNs(session, source, first_pass->HasExportLines(),
@@ -135,8 +129,6 @@ Result<ImportSummary> ImportIndexedInput(Session& session, const ClientConfig& c
     if (summary->status.ok() && source.consumed_bytes() != first_pass->consumed_bytes()) {
       summary->status = MakeArgumentError("the input has changed during the import");
     }
-    if (summary->status.ok() && can_expire)
-      summary->status = CheckExportHasNotExpired(session, source, guard == GuardKind::kReadOnly);
     if (!mirror_path) {
       Status ending = CheckNoImportedFileHasTrashedLocation(session, input, source,
                                                             guard == GuardKind::kReadOnly);

@@ -108,8 +108,10 @@ def create_standby(create_cluster, tmp_path):
     return source, standby
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the source's deliveries are unknown")
 def test_standby_mirrors_a_new_export_of_its_source(create_cluster, tmp_path):
-    _, standby = create_standby(create_cluster, tmp_path)
+    with convert_setup_assertions():
+        _, standby = create_standby(create_cluster, tmp_path)
     standby.run("import", tmp_path / "export.jsonl", "--mirror", "/data")
     assert list(standby.export_entries("/data")) == ["/data/renamed"]
 
@@ -122,29 +124,17 @@ def restore_settings_and_export_again(source, standby, tmp_path):
         assert process.wait() == 0
 
 
-def test_mirror_fails_if_the_export_passes_the_delay_meanwhile(create_cluster, tmp_path):
-    source, standby = create_standby(create_cluster, tmp_path)
-    delay_s = 10
-    source.run("garbage", "enable", "--delay", delay_s)
-    restore_settings_and_export_again(source, standby, tmp_path)
-    expiry_time = time.monotonic() + delay_s + 0.5
-    arguments = ["import", tmp_path / "export.jsonl", "--mirror", "/data"]
-    with SteppedCommand(standby, *arguments) as mirror:
-        mirror.advance_until(lambda: "/data/renamed" in standby.export_entries("/data"))
-        time.sleep(max(0, expiry_time - time.monotonic()))
-        mirror.send_signal(signal.SIGCONT)
-    assert mirror.returncode == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the standby knows the former delay")
 def test_standby_refuses_a_file_that_was_freed_at_a_lower_delay(create_cluster, tmp_path):
-    with convert_setup_assertions():
-        source, standby = create_standby(create_cluster, tmp_path)
-        source.run("garbage", "enable", "--delay", 0)
-        with ridgeway.Client(source.config_path, timeout=60) as client:
-            client.delete("/data/renamed")
-            assert 1 in drain_garbage(source, client)
-    standby.run("import", tmp_path / "export.jsonl", "--mirror", "/data", expected_status=1)
+    source, standby = create_standby(create_cluster, tmp_path)
+    source.run("garbage", "enable", "--delay", 0)
+    with ridgeway.Client(source.config_path, timeout=60) as client:
+        client.delete("/data/renamed")
+        assert 1 in drain_garbage(source, client)
+    result = standby.run("import", tmp_path / "export.jsonl", "--mirror", "/data",
+                         expected_status=1)
+    assert "may have been freed" in result.stderr
+    assert list(standby.export_entries("/data")) == ["/data/1"]
+    assert standby.run_json("garbage", "status")["suspensions"] == []
 
 
 @pytest.mark.parametrize("is_queue_on", [True, False])
