@@ -6,7 +6,7 @@ An open case of [an earlier fix](export-date-covers-other-lines.md), found by a 
 
 **Cause.** Only the export knows that the time was in the future, and a copy lacks the export's date.
 
-**Fix.** The export marks such a line with one space before its closing white space. The limit is 2 s after the later of the cluster's clock and its own.
+**Fix.** The export marks such a line with one space before its closing white space. The limit is 2 s after the cluster's time, or after its own if the node reports none.
 
 **Cost.** One route query for an export to a pipe. Two exports of one tree differ in that space if a file's time passes between them.
 

@@ -193,10 +193,10 @@ Status CreateEntries(Session& session, const BackupReader& backup, const Restore
   RIDGEWAY_RETURN_IF_ERROR(trash_status);
   RIDGEWAY_RETURN_IF_ERROR(RestoreQuotas(session, root_quotas));
   const bool is_complete = skipped_entry_status.ok() && has_all_shards;
-  // A step reads only a part of the backup, and needs a new cluster.
-  if (is_complete && request.merge && request.step.kind == RestoreStep::Kind::kAll &&
-      !sealed_paths.empty()) {
-    RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, live_scope));
+  if (is_complete && request.merge && !sealed_paths.empty()) {
+    // Unlike the selection of a step, this one has all files.
+    const BackupSelection all_entries{.has_trash = live_selection.has_trash};
+    RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, live_scope, all_entries));
     RIDGEWAY_RETURN_IF_ERROR(OmitExtendedTrees(session, *source, sealed_paths));
   }
   return RestoreSeals(session, sealed_paths, is_complete);

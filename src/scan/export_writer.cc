@@ -61,10 +61,9 @@ Status ExportWriter::Begin() {
 
 Status ExportWriter::RecordStartTime(Session& session) {
   RIDGEWAY_ASSIGN_OR_RETURN(clock, FetchExportClock(session));
-  // A clock that is behind must not mark recent files, since equal trees should give equal lines.
+  // An import compares `mtime_ns` with release times, which are by the cluster's clock.
   const int64_t local_time_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
-  max_present_mtime_ns_ =
-      std::max(clock.issue_time_ns.value_or(0), local_time_ns) + kMaxClockSkew / 1ns;
+  max_present_mtime_ns_ = clock.issue_time_ns.value_or(local_time_ns) + kMaxClockSkew / 1ns;
   struct stat output = {};
   if (fstat(STDOUT_FILENO, &output) != 0 || !S_ISREG(output.st_mode) || !clock.issue_time_ns)
     return Status();

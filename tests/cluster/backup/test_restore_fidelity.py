@@ -7,6 +7,7 @@ import signal
 import pytest
 import ridgeway
 
+from expected_failure import convert_setup_assertions
 from test_garbage import create_files
 from test_restore_safety import signal_after_first_file
 
@@ -119,6 +120,30 @@ def test_merge_seals_only_the_trees_without_further_entries(create_cluster, tmp_
         with pytest.raises(OSError) as error:
             client.create("/partial/new")
         assert error.value.errno == errno.EROFS
+
+
+@pytest.mark.parametrize("finish_options", [
+    pytest.param(["--merge"], id="merge"),
+    pytest.param([], id="no_merge", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="finish does not know the options of prepare"))])
+def test_merge_in_steps_seals_only_the_trees_without_further_entries(create_cluster, tmp_path,
+                                                                     finish_options):
+    with convert_setup_assertions():
+        source, restored = create_cluster(node_count=1), create_cluster(node_count=1)
+        with ridgeway.Client(source.config_path, timeout=60) as client:
+            for directory, object_id in [("/extended", 1), ("/equal", 2)]:
+                create_files(client, directory, [object_id])
+                client.seal_tree(directory)
+        source.run("backup", tmp_path / "backup", "--parts")
+        restored.run("mkdir", "/extended")
+        restored.run("create", "/extended/other")
+        for step in ["prepare", "0/2", "1/2"]:
+            restored.run("restore", tmp_path / "backup", "--step", step, "--merge")
+        result = restored.run("restore", tmp_path / "backup", "--step", "finish", *finish_options)
+    with ridgeway.Client(restored.config_path, timeout=60) as client:
+        assert client.get_seal("/equal")
+        assert not client.get_seal("/extended")
+    assert "is not sealed" in result.stderr
 
 
 def test_merge_restores_the_trash_although_a_file_blocks_a_sealed_tree(create_cluster, tmp_path):

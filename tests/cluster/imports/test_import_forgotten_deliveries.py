@@ -231,6 +231,22 @@ def test_import_refuses_a_copied_line_whose_mtime_was_in_the_future(cluster, tmp
     assert "may have been freed" in cluster.run("import", copy_path, expected_status=1).stderr
 
 
+def test_export_marks_a_future_mtime_although_its_clock_is_ahead(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    cluster.run("garbage", "enable", "--delay", 0)
+    copy_path = tmp_path / "copy.jsonl"
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        client.create("/file", locations=[(7, 1)], mtime_ns=time.time_ns() + 600 * 10**9)
+        copy_path.write_text(run_program("ridgeway", "--config", cluster.config_path, "export", "/",
+                                         environment=get_clock_environment(600)).stdout)
+        client.delete("/file")
+        create_files(client, "/later", range(100, 100 + REMEMBERED_DELIVERY_COUNT))
+        client.remove_tree("/later", permanent=True)
+        assert 1 in drain_garbage(cluster, client)
+    os.utime(copy_path, (time.time() + 1200,) * 2)  # As for a copy after the file's mtime.
+    assert "may have been freed" in cluster.run("import", copy_path, expected_status=1).stderr
+
+
 def test_import_reads_the_queue_while_its_lines_are_unchanged(create_cluster, tmp_path):
     cluster = create_cluster(node_count=1)
     cluster.run("garbage", "enable", "--delay", 0)
