@@ -123,7 +123,7 @@ Result<RepairPlan> PlanRenumbering(InventoryCut& cut, const PartitionGraph& grap
     for (const auto& [shard, address] : entries) {
       const PartitionCopy& partition = *graph.directories().at(address.directory_id()).copies[0];
       if (shard != inventory.shard() && address.directory_key() == 0 &&
-          !IsTrashPath(partition.route().prefix()))
+          address.content_hash() != 0 && !IsTrashPath(partition.route().prefix()))
         online_files.emplace(address.id(), address.content_hash());
     }
     for (const EntryCopy& copy : entries) {

@@ -62,6 +62,9 @@ void DescribeTransactions(const pb::ShardMetadata& metadata, pb::ShardInventory&
   }
 }
 
+// A repair repeats a found address in the log, and release 0.3.0 stops at an unknown field.
+constexpr uint32_t kContentHashFeatureVersion = 7;
+
 uint64_t HashContents(std::string_view relative_path, const Entry& entry) {
   std::string bytes;
   AppendReplyEntry(entry, bytes, /*version_base=*/0);
@@ -83,7 +86,8 @@ void FindSearchedEntries(const ShardImage& image, const pb::InventoryRequest& re
                          address.set_relative_path(std::string(relative_path));
                          address.set_id(entry.attributes.id);
                          address.set_version(entry.attributes.version);
-                         address.set_content_hash(HashContents(relative_path, entry.attributes));
+                         if (image.metadata.feature_version() >= kContentHashFeatureVersion)
+                           address.set_content_hash(HashContents(relative_path, entry.attributes));
                          if (entry.attributes.is_directory())
                            address.set_directory_key(entry.children_key);
                        });
