@@ -8,6 +8,7 @@
 
 #include "base/backoff.h"
 #include "base/coverage.h"
+#include "base/errors.h"
 #include "base/path.h"
 #include "controller/call_reply.h"
 #include "controller/events.h"
@@ -66,12 +67,32 @@ class PartitionExecutor::Change {
     return next_hash;
   }
 
+  // A shard of a dispute has entries that another shard has too, so an import could overwrite them.
+  // Other shards may still exchange directories, which the choice of a witness's history needs.
+  Status CheckNoDisputeIsAffected(ShardId shard) const {
+    for (const pb::OwnershipDispute& dispute : executor_.map_.settings().disputes()) {
+      const auto is_disputed = [&](ShardId id) {
+        return absl::c_linear_search(dispute.shards(), id);
+      };
+      if (HasPathPrefix(path_, dispute.path()) || HasPathPrefix(dispute.path(), path_) ||
+          is_disputed(shard) || absl::c_any_of(layout_.targets, [&](const FragmentTarget& target) {
+            return is_disputed(target.shard);
+          })) {
+        return MakeArgumentError(
+            "its layout cannot change while the owners of {} are disputed; see `ridgeway status`",
+            QuoteText(dispute.path()));
+      }
+    }
+    return {};
+  }
+
   void DiscoverFragments() {
     const uint64_t gap = FindFirstGap();
     if (gap > kMaxNameHash) return StartMigrationRound();
     if (!IsRouted()) return SearchShards(kFirstShard, /*has_silent_shard=*/false);
     const Result<ShardId> shard = executor_.FindOwner({path_, static_cast<NameHash>(gap)});
     if (!shard.ok()) return Fail(shard.status());
+    if (const Status status = CheckNoDisputeIsAffected(*shard); !status.ok()) return Fail(status);
 
     pb::ShardAdminRequest request;
     pb::SplitRequest& split = *request.mutable_split();
@@ -108,6 +129,7 @@ class PartitionExecutor::Change {
       };
       if (absl::c_none_of(reply->routes(), covers_gap))
         return SearchShards(shard + 1, has_silent_shard);
+      if (const Status status = CheckNoDisputeIsAffected(shard); !status.ok()) return Fail(status);
       ListFragments(shard, [this] { DiscoverFragments(); });
     };
     executor_.CallShard(shard, request, std::min(kSearchTimeout, deadline_ - loop_.Now()),
