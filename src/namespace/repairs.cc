@@ -293,11 +293,15 @@ void RaiseFileVersions(Namespace& name_space, size_t max_entry_count, bool inclu
 }
 
 void UpdateBoundaryHints(Namespace& name_space, const pb::AttachDirectory& update,
-                         bool replaces_hints) {
+                         bool replaces_hints, std::span<const ShardId> replaced_shards) {
   const AddressedSlot slot(name_space, update.entry());
   if (!slot.has_addressed_entry() || !slot.is_delegated()) return;
   FragmentMap& hints = slot.parent.partition->GetBoundary(slot.path).hints;
   if (replaces_hints) hints.Remove({}, UINT64_MAX);
+  const FragmentMap old_hints = hints;
+  for (const Fragment& hint : old_hints.fragments()) {
+    if (std::ranges::count(replaced_shards, hint.shard) > 0) hints.Remove(hint.range, hint.version);
+  }
   for (const pb::Route& hint : update.hints()) hints.Assign(ToFragment(hint));
 }
 

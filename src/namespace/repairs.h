@@ -45,9 +45,10 @@ void RenameEntryAt(Namespace& name_space, const pb::EntryAddress& entry);
 void AttachDirectory(Namespace& name_space, const pb::AttachDirectory& attach,
                      bool may_rename_others);
 
-// Unless `replaces_hints`, keeps the hints that have later versions.
+// Unless `replaces_hints`, keeps the hints that have later versions and name none of
+// `replaced_shards`.
 void UpdateBoundaryHints(Namespace& name_space, const pb::AttachDirectory& update,
-                         bool replaces_hints);
+                         bool replaces_hints, std::span<const ShardId> replaced_shards);
 
 // Removes the part of `partition` from the first hash of `range`, which it contains, to the last.
 void DropRange(Namespace& name_space, Partition& partition, HashRange range);

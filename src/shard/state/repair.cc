@@ -18,6 +18,7 @@ namespace {
 
 // Exceeds the ids, intents and transactions that the lost part of the log may have numbered.
 constexpr uint32_t kSkippedNumberCount = UINT32_MAX;
+constexpr uint32_t kReplacedHintFeatureVersion = 7;
 
 // A record that is out of date may name an intent whose chunks or whose key range do not permit it.
 bool CanCommit(const Namespace& name_space, const pb::Intent& intent) {
@@ -231,7 +232,8 @@ void ApplyOfflineRepair(ShardState& state, const pb::Repair& repair) {
   }
 }
 
-void ApplySingleRepair(ShardState& state, const pb::Repair& repair) {
+void ApplySingleRepair(ShardState& state, const pb::Repair& repair,
+                       absl::Span<const ShardId> offline_shards) {
   const bool is_offline = state.recovery.is_offline();
   if (MayMoveEntries(repair)) state.recovery.clear_unraised_ranges();
   switch (repair.kind_case()) {
@@ -242,7 +244,11 @@ void ApplySingleRepair(ShardState& state, const pb::Repair& repair) {
     case pb::Repair::kAttachDirectory:
       return AttachDirectory(state.name_space, repair.attach_directory(), is_offline);
     case pb::Repair::kUpdateHints:
-      return UpdateBoundaryHints(state.name_space, repair.update_hints(), is_offline);
+      // A migration that a rollback has erased leaves a hint to an offline shard, with a later
+      // version than the online owner has.
+      if (state.feature_version < kReplacedHintFeatureVersion) offline_shards = {};
+      return UpdateBoundaryHints(state.name_space, repair.update_hints(), is_offline,
+                                 offline_shards);
     case pb::Repair::kSetPrefix:
       return SetPrefix(state.name_space, repair.set_prefix());
     case pb::Repair::kChangeDirectory:
@@ -383,7 +389,7 @@ CommandResult ApplyRepair(ShardState& state, const pb::RepairRequest& request) {
       return CommandResult::FromOutcome(pb::ShardReply::CONFLICT,
                                         "a transaction or a migration locks the path");
     }
-    ApplySingleRepair(state, repair);
+    ApplySingleRepair(state, repair, request.offline_shards());
   }
   return {};
 }
