@@ -22,6 +22,8 @@ constexpr size_t kMaxRoundCount = 1000;
 constexpr int kMaxRepairsPerRequest = 256;
 constexpr size_t kMaxRequestBytes = 256 << 10;
 constexpr uint32_t kRaisedVersionsPerRequest = 4096;
+// Together with the 2^31 ids that a disputed shard skips, less than a new incarnation skips.
+constexpr EntryId kDisputeIdGap = MakeEntryId(0, uint64_t{3} << 29);
 
 bool HasUnraisedVersions(const pb::ShardInventory& inventory) {
   return inventory.recovery().is_offline() && inventory.recovery().version_increment() > 0;
@@ -73,6 +75,7 @@ class Reconciler {
     }
     switch (phase_) {
       case Phase::kDeliverCommits:
+        RIDGEWAY_RETURN_IF_ERROR(SkipIdsAfterDispute(graph));
         RIDGEWAY_RETURN_IF_ERROR(ExecutePlan(PlanGarbageConfiguration(graph)));
         return ExecuteAndAdvance(
             IsBugInjected("recovery_drops_commits") ? RepairPlan() : PlanCommitDelivery(graph),
@@ -89,6 +92,29 @@ class Reconciler {
                    ? RaiseFileVersions(graph)
                    : PutShardsOnline(graph);
     }
+  }
+
+  // Any online shard may be the one that was rolled back, and would issue the ids of its lost
+  // history again. This precedes the reading of `online_ids_`, so that those include each id that
+  // it has already reissued. The offline shards get the base from PlanRouteReset.
+  Status SkipIdsAfterDispute(const PartitionGraph& graph) {
+    EntryId max_id_base = 0;
+    bool is_disputed = false;
+    for (const pb::ShardInventory& inventory : graph.inventories()) {
+      max_id_base = std::max(max_id_base, inventory.space().id_base());
+      is_disputed |=
+          inventory.recovery().is_offline() && inventory.recovery().may_have_reissued_ids();
+    }
+    if (!is_disputed) return {};
+    if (new_id_base_ == 0) new_id_base_ = max_id_base + kDisputeIdGap;
+    pb::ShardAdminRequest request;
+    request.set_raise_id_base(new_id_base_);
+    for (const pb::ShardInventory& inventory : graph.inventories()) {
+      if (inventory.recovery().is_offline() || inventory.space().id_base() >= new_id_base_)
+        continue;
+      RIDGEWAY_RETURN_IF_ERROR(cluster_.CallShard(inventory.shard(), request).status());
+    }
+    return {};
   }
 
   Result<RepairPlan> PlanNamespaceRepair(InventoryCut& cut, const PartitionGraph& graph) {
@@ -132,6 +158,7 @@ class Reconciler {
     for (const pb::ShardInventory& inventory : graph.inventories()) {
       const pb::RecoveryState& recovery = inventory.recovery();
       if (!recovery.is_offline() && !recovery.is_unreported()) continue;
+      report_.follows_dispute |= recovery.may_have_reissued_ids();
       report_.may_lack_freed_locations |=
           report_.freed_locations.FindIncompleteShard(inventory) != 0;
       auto& summary = report_.shards[inventory.shard()] = {
@@ -239,6 +266,7 @@ class Reconciler {
   std::set<ShardId> offline_shards_;
   std::map<ShardId, uint64_t> repair_counts_;
   std::string online_ids_;
+  EntryId new_id_base_ = 0;  // Chosen once, so that a repeated round skips no further ids.
 };
 
 }  // namespace

@@ -30,6 +30,7 @@ struct ReconciliationReport {
   bool may_lack_garbage_settings = false;  // No shard in use has its whole log.
   FreedLocations freed_locations;
   bool may_lack_freed_locations = false;
+  bool follows_dispute = false;  // A file may have a version from each history of a rollback.
 };
 
 // Repairs the offline shards until they form one valid tree with the others, which keep serving,

@@ -2,6 +2,7 @@
 // since the rollback.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "recovery/disputed_shards.h"
 #include "shard/state/shard_state.h"
@@ -140,6 +141,49 @@ class ErasedMigrationTest : public WitnessFixture {
     return paths;
   }
 
+  EntryId GetEntryId(const std::string& path) {
+    EntryId id = 0;
+    const auto start_lookup = [&](auto done) {
+      client_->Lookup(path, {}, [&id, done](const auto& entry) {
+        if (entry.ok()) id = entry->id;
+        done(entry);
+      });
+    };
+    EXPECT_EQ(Await(start_lookup), ErrorCode::kOk) << path;
+    return id;
+  }
+
+  // The lost history creates /d/old and its file on the rolled-back shard, which has /other too.
+  void EraseCreatesAndMigration() {
+    ASSERT_EQ(MakeDirectory("/other"), ErrorCode::kOk);
+    MigrateDirectory(forked_shard_, "/other");
+    MigrateDirectory(forked_shard_);
+    EraseChanges([&] {
+      ASSERT_EQ(MakeDirectory("/d/old"), ErrorCode::kOk);
+      ASSERT_EQ(Create("/d/old/file"), ErrorCode::kOk);
+      MigrateDirectory(intact_shard_);
+    });
+    EmptyAllWitnesses();
+  }
+
+  void ExpectNewDirectoryToStaySeparate() {
+    ASSERT_EQ(MakeDirectory("/other/new"), ErrorCode::kOk);
+    MigrateDirectory(intact_shard_, "/other");
+    EXPECT_EQ(Lookup("/other/new/file"), ErrorCode::kNotFound);
+  }
+
+  void ExpectLayoutChangesToBeRefused(const std::string& path, ShardId destination) {
+    std::vector<pb::ControlRequest> requests(2);
+    requests[0].mutable_migrate()->set_path(path);
+    requests[0].mutable_migrate()->set_destination(destination);
+    requests[1].mutable_split()->set_path(path);
+    requests[1].mutable_split()->set_fragment_count(7);
+    for (const pb::ControlRequest& request : requests) {
+      ASSERT_THAT(cluster_->Control(request).status().message(), HasSubstr("are disputed"))
+          << request.DebugString();
+    }
+  }
+
   // Each entry of the kept history gets the id of one that the lost history has created.
   void CreateEntriesWithEqualIds() {
     ASSERT_EQ(MakeDirectory("/other"), ErrorCode::kOk);
@@ -214,6 +258,71 @@ TEST_P(ErasedMigrationTest, RecoveryOfTheIntactShardKeepsThePathsOfTheRolledBack
   EXPECT_THAT(ListAllPaths(),
               testing::IsSupersetOf({"/d/kept", "/other/file", "/other/empty",
                                      "/other/directory/file", "/lost/d/a", "/lost/d/e/f"}));
+}
+
+TEST_P(ErasedMigrationTest, RolledBackShardReissuesNoIdAfterTheRecoveryOfTheIntactOne) {
+  ASSERT_NO_FATAL_FAILURE(EraseCreatesAndMigration());
+  ASSERT_NO_FATAL_FAILURE(ReconcileShard(intact_shard_));
+  ASSERT_NO_FATAL_FAILURE(ExpectNewDirectoryToStaySeparate());
+  EXPECT_THAT(ListAllPaths(), Contains("/lost/d/old/file"));
+}
+
+TEST_P(ErasedMigrationTest, RolledBackShardReissuesNoIdAfterItsOwnRecovery) {
+  ASSERT_NO_FATAL_FAILURE(EraseCreatesAndMigration());
+  ASSERT_NO_FATAL_FAILURE(ReconcileShard(forked_shard_));
+  ASSERT_NO_FATAL_FAILURE(ExpectNewDirectoryToStaySeparate());
+  EXPECT_THAT(ListAllPaths(), Contains("/d/old/file"));
+}
+
+// An expected failure, for the known issues in README.md.
+TEST_P(ErasedMigrationTest, KnownIssueRollbackWithoutADisputeReissuesNoId) {
+  ASSERT_EQ(MakeDirectory("/other"), ErrorCode::kOk);
+  MigrateDirectory(intact_shard_, "/other");
+  MigrateDirectory(forked_shard_);
+  EraseChanges([&] {
+    ASSERT_EQ(MakeDirectory("/d/old"), ErrorCode::kOk);
+    MigrateDirectory(intact_shard_);
+    ASSERT_EQ(Await([&](auto done) { client_->Rename("/d/old", "/other/old", {}, done); }),
+              ErrorCode::kOk);
+    MigrateDirectory(forked_shard_);
+  });
+  EmptyAllWitnesses();
+  ASSERT_THAT(GetStatus().disputes(), testing::IsEmpty());
+  ASSERT_EQ(MakeDirectory("/d/new"), ErrorCode::kOk);
+  const EntryId lost_id = GetEntryId("/other/old");
+  const EntryId new_id = GetEntryId("/d/new");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(new_id, lost_id), "lost_id");
+}
+
+TEST_P(ErasedMigrationTest, LayoutOfADisputedDirectoryCannotChange) {
+  ASSERT_NO_FATAL_FAILURE(CreateEntriesWithEqualIds());
+  ASSERT_NO_FATAL_FAILURE(ExpectLayoutChangesToBeRefused("/d", forked_shard_));
+  // It has ids of the other copy of /d.
+  ASSERT_NO_FATAL_FAILURE(ExpectLayoutChangesToBeRefused("/other", intact_shard_));
+  ASSERT_NO_FATAL_FAILURE(ReconcileShard(intact_shard_));
+  MigrateDirectory(intact_shard_);
+  MigrateDirectory(intact_shard_, "/other");
+  EXPECT_THAT(ListAllPaths(), testing::IsSupersetOf({"/d/kept", "/lost/d/e/f"}));
+}
+
+TEST_P(ErasedMigrationTest, DisputeStopsOnlyTheMigrationsThatAffectIt) {
+  std::vector<ShardId> other_shards;
+  for (ShardId shard = kFirstShard; shard <= 7; ++shard) {
+    if (shard != forked_shard_ && shard != intact_shard_) other_shards.push_back(shard);
+  }
+  FillDirectory("/unrelated");
+  MigrateDirectory(other_shards[0], "/unrelated");
+  FillDirectory("/d/child");
+  MigrateDirectory(forked_shard_);
+  EraseChanges([&] { MigrateDirectory(intact_shard_, "/d/child"); });
+  EmptyAllWitnesses();
+  ASSERT_NO_FATAL_FAILURE(
+      ExpectDispute("/d/child", pb::OwnershipDispute::NO_ENTRY, {intact_shard_}));
+  ASSERT_NO_FATAL_FAILURE(ExpectLayoutChangesToBeRefused("/d/child", forked_shard_));
+  ASSERT_NO_FATAL_FAILURE(ExpectLayoutChangesToBeRefused("/d", other_shards[0]));
+  ASSERT_NO_FATAL_FAILURE(ExpectLayoutChangesToBeRefused("/unrelated", intact_shard_));
+  MigrateDirectory(other_shards[1], "/unrelated");
+  ExpectFilledDirectory("/unrelated");
 }
 
 TEST_P(ErasedMigrationTest, DirectoryWithoutAnOwnerIsReportedAndGetsOne) {
