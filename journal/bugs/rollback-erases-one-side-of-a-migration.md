@@ -21,7 +21,7 @@ The fix found five more faults:
 - `recover-shard` could choose a learner over a voter with the same log, and then demanded `--accept-freed-data`.
 - `recover-shard` probed the address `[::]:0` for a peer whose address was unknown.
 
-**Open.** Both owners serve until a node reports the conflict and the controller has had two rounds. The audit does not compare entries, so a lost rename of a file between two shards leaves it at both paths or at none; `admin check` finds the first.
+**Open.** Both owners serve until a node reports the conflict and the controller has had two rounds. The audit does not compare entries, so a lost rename of a file between two shards leaves it at both paths or at none; `admin check` [finds the first only with the garbage queue on](check-misses-a-file-at-both-paths.md).
 A shard of the abandoned history is noticed only on the nodes that report when its number is issued again. Below feature version 7, `status` only names overlapping routes.
 
 **Tests.** `ErasedMigrationTest`, `AbandonedShardTest` and `LostShardTest`.

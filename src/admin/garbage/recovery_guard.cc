@@ -59,11 +59,11 @@ Result<bool> RecoveryGuard::IsDeliverySuspended() {
 
 // Reads the files of all shards, since a recovered file can move once its shard is online.
 Result<LocationConflicts> RecoveryGuard::FindLocationConflicts(
-    const recovery::FreedLocations& freed) {
+    const recovery::FreedLocations& freed, bool follows_dispute) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
   const pb::GarbageSettings settings = GetNewestSettings(queues);
   LocationConflicts conflicts{.is_queue_enabled = settings.enabled()};
-  if (settings.version() == 0) {
+  if (settings.version() == 0 && !follows_dispute) {
     RIDGEWAY_RETURN_IF_ERROR(MarkOwnersOfSharedLocations(session_));
     return conflicts;
   }
@@ -71,7 +71,7 @@ Result<LocationConflicts> RecoveryGuard::FindLocationConflicts(
     return WalkOwners(session_, [&](std::string_view directory, std::string_view name,
                                     std::span<const Location> locations, bool is_marked) {
       for (const Location& location : locations) {
-        conflicts.has_collectable_locations = true;
+        conflicts.has_collectable_locations = settings.version() > 0;
         if (freed.Contains(location)) conflicts.freed_paths.insert(JoinPath(directory, name));
       }
       return visit(directory, name, locations, is_marked);

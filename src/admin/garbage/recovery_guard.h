@@ -31,7 +31,9 @@ class RecoveryGuard {
   Result<bool> IsDeliverySuspended();
 
   // The remaining methods require that every shard serves. They may read the whole namespace.
-  Result<LocationConflicts> FindLocationConflicts(const recovery::FreedLocations& freed);
+  // If the queue was never enabled, only a recovery that `follows_dispute` lists shared locations.
+  Result<LocationConflicts> FindLocationConflicts(const recovery::FreedLocations& freed,
+                                                  bool follows_dispute = false);
 
   // For `recovered_shards` whose logs do not mark their uncertain writes. Removes each location
   // that such a write may have queued: on those shards all that were not yet deliverable, and on

@@ -56,8 +56,9 @@ Status ReconcileAndCheck(Session& session, RemoteCluster& cluster, RecoveryGuard
   result.offline_shards.clear();
   RIDGEWAY_RETURN_IF_ERROR(recovery::AlignFeedEpochs(cluster));
   const auto find_conflicts = [&]() -> Status {
-    RIDGEWAY_ASSIGN_OR_RETURN(conflicts,
-                              guard.FindLocationConflicts(result.report.freed_locations));
+    RIDGEWAY_ASSIGN_OR_RETURN(
+        conflicts,
+        guard.FindLocationConflicts(result.report.freed_locations, result.report.follows_dispute));
     result.conflicts = std::move(conflicts);
     return {};
   };

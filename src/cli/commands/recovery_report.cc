@@ -57,7 +57,7 @@ std::vector<PrintedFinding> ListFindings(const RecoveryResult& result) {
     findings.push_back(
         {"data_freed", "it was deleted or updated, and a collector may have freed its data", path});
   }
-  if (!result.conflicts.is_queue_enabled) return findings;
+  if (!result.conflicts.is_queue_enabled && !result.report.follows_dispute) return findings;
   std::set<std::string_view> shared_paths;
   for (const SharedLocation& shared : result.conflicts.shared.listed) {
     shared_paths.insert(shared.paths.begin(), shared.paths.end());
@@ -111,6 +111,11 @@ std::vector<std::string> ListWarnings(const RecoveryResult& result) {
   if (!result.conflicts.is_queue_enabled) {
     std::ranges::move(DescribeSharedLocations(result.conflicts.shared),
                       std::back_inserter(warnings));
+    if (result.report.follows_dispute && !result.conflicts.shared.empty()) {
+      warnings.emplace_back(
+          "the garbage queue is off, so the delete of such a file returns locations that another "
+          "file still has; do not free them");
+    }
   } else if (!result.conflicts.shared.IsComplete()) {
     warnings.push_back(fmt::format("{} locations are shared; the next run names further files",
                                    result.conflicts.shared.count));
