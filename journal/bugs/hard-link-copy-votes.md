@@ -19,6 +19,8 @@ The block is not synced, so each start writes it again. It is no valid header, s
 
 **Cost.** One write of a block for each segment and each start, and one sync in the background for each recycled segment.
 
-**Limits.** Segments that 0.3.0 has ended have no such block. Nor has one whose block met a full disk, or was lost in a power loss, until the node's next start.
+**A gap that a second model as tester found.** The block often extends its file, and a full disk causes an early rotation. The failed write was ignored, so after 1.5 s of a full disk the copy passed in 6 of 30 rounds. The write now uses the log's reserve, as a batch does.
 
-**Tests.** `LogWithoutItsLaterSegmentsIsACopy` and `test_old_copy_of_hard_links_does_not_vote`. `DamagedLastBatchOfOlderSegmentIsCorruption` now damages the block before the end block.
+**Limits.** Segments that 0.3.0 has ended have no such block. Nor has one that ended when the reserve was used up. A start writes only the block of the segment before the newest again, so a power loss can also erase that of an earlier one.
+
+**Tests.** `LogWithoutItsLaterSegmentsIsACopy`, `SegmentThatEndsOnAFullDiskGetsItsEndBlock` and `test_old_copy_of_hard_links_does_not_vote`. `DamagedLastBatchOfOlderSegmentIsCorruption` now damages the block before the end block.

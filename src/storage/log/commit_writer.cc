@@ -30,7 +30,10 @@ struct CommitWriter::State {
     is_retryable = status.code() == ErrorCode::kNoSpace;
     if (status.ok() && !IsBugInjected("log_skips_sync")) status = commit.file->Sync();
     if (status.ok() && ended_segment) {
-      WriteEndBlock(manifest, *ended_segment);
+      // The commit is durable without the block, so another failure is ignored.
+      while (WriteEndBlock(manifest, *ended_segment).code() == ErrorCode::kNoSpace) {
+        if (!reserve_file->ReleaseForCommit(manifest.block_bytes)) break;
+      }
       ended_segment.reset();
     }
     if (status.ok() && position_file != nullptr) {

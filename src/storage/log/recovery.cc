@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 
 #include "base/check.h"
 #include "base/errors.h"
@@ -53,7 +54,7 @@ class Recovery {
     const Segment& current = segments_.back();
     // A crash may have lost the block. The boot batch is a synced batch of the successor.
     if (segments_.size() > 1 && segments_.end()[-2].file != nullptr)
-      WriteEndBlock(state_.manifest, segments_.end()[-2]);
+      std::ignore = WriteEndBlock(state_.manifest, segments_.end()[-2]);
     for (Segment& segment : segments_) {
       if (&segment != &current) segment.file.reset();
     }

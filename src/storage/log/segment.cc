@@ -1,7 +1,5 @@
 #include "storage/log/segment.h"
 
-#include <tuple>
-
 #include "base/errors.h"
 
 namespace ridgeway::wal {
@@ -33,9 +31,9 @@ Status MarkSegmentAsOriginal(Segment& segment) {
   return {};
 }
 
-void WriteEndBlock(const Manifest& manifest, const Segment& segment) {
-  std::ignore = segment.file->Write(
-      segment.end_offset, EncodeEndBlock(manifest, segment.GetLocation(segment.end_offset)));
+Status WriteEndBlock(const Manifest& manifest, const Segment& segment) {
+  return segment.file->Write(segment.end_offset,
+                             EncodeEndBlock(manifest, segment.GetLocation(segment.end_offset)));
 }
 
 Result<bool> HasEndBlock(const Manifest& manifest, const Segment& segment) {

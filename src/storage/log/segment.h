@@ -33,8 +33,8 @@ Status MarkSegmentAsOriginal(Segment& segment);
 
 // A copy of the directory that consists of hard links shares its segments with the original, and
 // lacks only the later ones. So a segment gets an end block once its successor has a synced batch.
-// A failure is ignored, and the block is not synced: the next start writes it again. Each blocks.
-void WriteEndBlock(const Manifest& manifest, const Segment& segment);
+// The block is not synced: a start writes that of the newest full segment again. Each blocks.
+Status WriteEndBlock(const Manifest& manifest, const Segment& segment);
 Result<bool> HasEndBlock(const Manifest& manifest, const Segment& segment);
 
 }  // namespace ridgeway::wal

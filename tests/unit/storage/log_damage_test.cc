@@ -162,6 +162,19 @@ TEST_F(LogDamageTest, LogWithoutItsLaterSegmentsIsACopy) {
   }
 }
 
+TEST_F(LogDamageTest, SegmentThatEndsOnAFullDiskGetsItsEndBlock) {
+  const std::string data(options.segment_bytes, 'x');
+  ASSERT_TRUE(WaitUntilDurable(1, log->Append(1, 1, 1, 0, data)));
+  simulator.RunFor(50ms);  // Prepares the successor.
+  const wal::Manifest manifest = *wal::ReadManifest(disk);
+  const auto file = OpenSegment(manifest.started_generation);
+  ASSERT_GT(*file->GetSize(), options.segment_bytes);
+  const wal::BatchLocation end{manifest.started_generation, *file->GetSize()};
+  disk.GetConditions().capacity_bytes = disk.GetUsedBytes();
+  CommitEntries(1, 2, 2);
+  EXPECT_EQ(*file->Read(end.offset, kBlockBytes), EncodeEndBlock(manifest, end));
+}
+
 TEST_F(LogDamageTest, OneMissingOrDamagedManifestIsRepaired) {
   CommitEntries(1, 1, 1);
   ASSERT_TRUE(disk.Remove(wal::kManifestName).ok());
