@@ -55,6 +55,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A process with thousands of clients polls the sockets that await a reply](design/direct-polling.md)
 - [The latency of a transaction on a fragmented directory](design/directory-transaction-latency.md)
 - [The bound on disk use](design/disk-use-bound.md)
+- [How a cluster finds the directories that a rollback has left inconsistent](design/disputed-directories.md)
 - [Divided, resumable and sorted listings](design/divided-listings.md)
 - [Judging a window against a bare echo](design/echo-round-trip.md)
 - [When a conflict between histories ends](design/end-of-a-conflict.md)
@@ -98,6 +99,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Checking a node's memory in the combinations](design/memory-checker.md)
 - [Whom the trash and the queued locations count for](design/memory-shares-of-teams.md)
 - [Staging, garbage and forwarding in a migration](design/migration.md)
+- [The speed targets that 0.3.1 leaves missed or unmeasured](design/missed-speed-targets.md)
 - [Where an append ends](design/mount-append-end.md)
 - [The mount's five rules](design/mount-rules.md)
 - [The mount's speed](design/mount-speed.md)
@@ -125,6 +127,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The first whole run of the release check](design/release-check.md)
 - [Leaks and suspensions that stay](design/remaining-garbage-leaks.md)
 - [The known losses that remain, and why](design/remaining-losses.md)
+- [A rule in the servers for removals with the queue off](design/removals-with-the-queue-off.md)
 - [The next request path: two threads a node, without forwarding](design/request-path-choice.md)
 - [Memory and disk limits](design/resource-limits.md)
 - [The retry table and its watermark](design/retry-table.md)
@@ -135,8 +138,10 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Scaling on real machines](design/scaling.md)
 - [Scans on the shards](design/scans-on-the-shards.md)
 - [One scheduler](design/scheduler.md)
+- [What stays in the fault model](design/scope-of-the-fault-model.md)
 - [Sealed trees](design/seals.md)
 - [The second run with four billion entries](design/second-run-with-four-billion-entries.md)
+- [The security limits that stay](design/security-limits.md)
 - [When the controller adds shards](design/shard-growth.md)
 - [The cost of lookups, writes and a bulk load in a shard's state](design/shard-state-speed.md)
 - [The shared log](design/shared-log.md)
@@ -164,6 +169,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Verified delivery of garbage](design/verified-delivery.md)
 - [Rolling from 0.2.0: the version gate, the hold and the client's version](design/version-gate.md)
 - [Versions and ids that name one file](design/versions-and-ids.md)
+- [The promises that the manual weakened after 0.2.0](design/weakened-promises.md)
 - [Where the time of `peak` goes at 200M entries](design/where-the-time-goes.md)
 - [Worker processes](design/worker-processes.md)
 - [Admission at the log's entrance](design/write-admission.md)
@@ -182,9 +188,11 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Ctrl-C made asyncio operations hang](bugs/asyncio-lost-outcomes.md)
 - [The test of the authority's rotation failed now and then](bugs/authority-rotation-test.md)
 - [Backlogs of outages and overloads](bugs/backlogs.md)
+- [A backup fails beside a witness of the controller](bugs/backup-fails-beside-a-witness.md)
 - [A backup silently lacked an acknowledged revocation](bugs/backup-lacks-revocation.md)
 - [A backup waited for a replica that was cut off from its leader](bugs/backup-waits-for-cut-off-replica.md)
 - [A long backup fails while the trash is full (open)](bugs/backup-with-full-trash.md)
+- [A backup with the queue off had files whose data the backlog then freed](bugs/backup-with-the-queue-off.md)
 - [The balancer forgot its cooldowns](bugs/balancer-forgets-cooldowns.md)
 - [The benchmark missed the leader changes of a fault](bugs/benchmark-misses-leader-changes.md)
 - [`--bootstrap` on a configured host started a second cluster](bugs/bootstrap-ignores-configured-seeds.md)
@@ -200,6 +208,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A changed garbage delay did not apply to the backlog](bugs/changed-garbage-delay.md)
 - [Two fixes had changed the replicated state of a released feature version](bugs/changed-state-of-feature-version-6.md)
 - [`admin check` crashed on a late reply](bugs/check-crashes-on-late-reply.md)
+- [`admin check` misses a file at both paths if the garbage queue is off](bugs/check-misses-a-file-at-both-paths.md)
 - [A healthy node reported its own snapshot as replaced](bugs/check-outlives-its-replica.md)
 - [A check passed a snapshot that was added to a replica without one](bugs/check-passes-an-added-snapshot.md)
 - [`admin check` passed a diverged replica](bugs/check-passes-diverged-replica.md)
@@ -211,6 +220,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A checker reported a purge for a snapshot that did not fit](bugs/checker-ignores-a-snapshot-above-the-memory-limit.md)
 - [The removal checker did not know an import's release file](bugs/checker-misses-the-release-file-of-an-import.md)
 - [A checker reported an exact usage that existed within one step](bugs/checker-misses-the-usage-within-a-step.md)
+- [The checker of wrong releases took two restored files for clones of an owner](bugs/checker-takes-two-restored-files-for-clones.md)
 - [The checkpoint example hung or leaked when one process was killed](bugs/checkpoint-example-crashes.md)
 - [`admin check` failed after the `peak` workload](bugs/checkpoint-markers-share-locations.md)
 - [The client library aborted its application](bugs/client-aborts-application.md)
@@ -234,10 +244,12 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Batches that started together had four windows pending](bugs/concurrent-batches-exceed-their-window.md)
 - [Many concurrent batches of one client timed out](bugs/concurrent-batches-time-out.md)
 - [Concurrent restores shared a location](bugs/concurrent-restores-share-locations.md)
+- [A recovery below feature version 7 logged a field that 0.3.0 refuses](bugs/content-hash-in-repairs-below-version-7.md)
 - [The intact controller recorded a fork beside running voters](bugs/controller-records-a-fork.md)
 - [A recovered controller crashed nodes and reused ids](bugs/controller-recovery-crash-and-ids.md)
 - [A recovery of the controller ended an upgrade hold](bugs/controller-recovery-ends-upgrade-hold.md)
 - [A node with a copied address had a running node removed](bugs/copied-address.md)
+- [The copy of an export trusted an `mtime_ns` that had been in the future](bugs/copied-export-with-a-future-mtime.md)
 - [File copies verified each other](bugs/copies-verify-each-other.md)
 - [The copy of an outdated export created files with freed data](bugs/copy-of-an-export-imports-freed-data.md)
 - [A restored copy reused a forgotten term](bugs/copy-reuses-term.md)
@@ -257,6 +269,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A leader behind a long network queue keeps its shards](bugs/delayed-leader-cannot-hand-over.md)
 - [Calls that waited for a paused shard blocked a client's calls to a healthy one](bugs/dependent-calls-block-others.md)
 - [A loop of updates of a split directory blocked its quota and its migration](bugs/directory-updates-block-quota-and-migration.md)
+- [`garbage disable` failed on full nodes under writes](bugs/disable-fails-on-full-nodes.md)
 - [The search of `garbage disable` missed entries, and its failure stopped the delivery](bugs/disable-search-gaps.md)
 - [A drain deleted replicas that nothing had replaced](bugs/drain-drops-voters.md)
 - [A drain made a backup fail](bugs/drain-fails-backup.md)
@@ -264,17 +277,20 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Drains failed a running export](bugs/drains-fail-a-scan.md)
 - [A moved node and its original both voted](bugs/duplicate-node.md)
 - [Entries used up the space that is kept for elections](bugs/election-reserve.md)
+- [Emptying a witness costs an intact shard its majority](bugs/emptied-witness-costs-an-intact-shard-its-majority.md)
 - [A leader without time bounds reported an empty garbage queue](bugs/empty-garbage-batch-without-clock.md)
 - [Two stalls of the event loop: route changes and the text log](bugs/event-loop-stalls.md)
 - [A node with an expired certificate kept its leaderships](bugs/expired-leader.md)
 - [Two expired seeds of three failed new clients](bugs/expired-seeds-fail-new-clients.md)
 - [An import trusted a date that was not that of its lines](bugs/export-date-covers-other-lines.md)
 - [A client's wrong clock made an outdated export look current](bugs/export-dated-by-the-client-clock.md)
+- [An export had the attributes of one directory and the files of another](bugs/export-mixes-two-roots.md)
 - [The output of a failed `export` looked complete](bugs/failed-export-looks-complete.md)
 - [Each failed join stayed in the cluster map](bugs/failed-joins-accumulate.md)
 - [A restart trusted a batch whose sync had failed](bugs/failed-sync.md)
 - [After a full ext4 disk, an intact node took its files for a copy](bugs/failed-write-removes-the-mark.md)
 - [An rmdir that had to fail locked its directory](bugs/failing-rmdir-locks.md)
+- [Four combination checkers failed on correct behavior](bugs/false-alarms-of-cursor-expiry-and-settings-warning.md)
 - [Two failed combination seeds were errors of their checkers](bugs/false-alarms-of-two-combination-checkers.md)
 - [Three hosts with 32 nodes always had the warning of a shared failure domain](bugs/false-domain-warning.md)
 - [A feed reader missed an expired shard, or expired without a visible backlog](bugs/feed-call-ends-at-first-change.md)
@@ -302,6 +318,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A text file had no byte order mark, or two](bugs/fsspec-byte-order-mark.md)
 - [An append through a cache replaced the file](bugs/fsspec-cache-append.md)
 - [A cache's `open` with compression stored nothing](bugs/fsspec-cache-compression.md)
+- [A cache over Ridgeway reported an outage as a missing path](bugs/fsspec-cache-hides-errors.md)
 - [Failed writes through a cache dropped other writes, or were published](bugs/fsspec-cache-local-files.md)
 - [Writes through a cache were dropped, or started from a stale copy](bugs/fsspec-cache-shared-copy.md)
 - [The block of a chained zip URL succeeded without an archive](bugs/fsspec-chained-zip-url.md)
@@ -309,6 +326,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A delegated `TextIOWrapper.__exit__` published a failed block](bugs/fsspec-delegated-exit.md)
 - [A deliberate `ParquetWriter.close` discarded its file](bugs/fsspec-deliberate-library-close.md)
 - [DuckDB's COPY succeeded without its files, and a failed one leaves a truncated file](bugs/fsspec-duckdb-copy.md)
+- [DuckDB read a prefix of a file that was replaced during the query](bugs/fsspec-duckdb-reads-prefix.md)
 - [An exclusive upload overwrote another writer's file](bugs/fsspec-exclusive-upload.md)
 - [A process with an open writer of an S3 store never exited](bugs/fsspec-exit-hangs.md)
 - [A writer ignored what the callbacks of an `ExitStack` did](bugs/fsspec-exit-stack-exception.md)
@@ -317,6 +335,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Each unpickled file system leaked a client](bugs/fsspec-instance-cache.md)
 - [An interrupted close deleted the object of a live file](bugs/fsspec-interrupted-close.md)
 - [fsspec resolved links in each method, and some methods forgot](bugs/fsspec-links.md)
+- [`ls` returned the directory itself](bugs/fsspec-listing-of-replaced-directory.md)
+- [A mapper's `clear` succeeded in an outage](bugs/fsspec-mapper-hides-errors.md)
 - [A missing object counted as a missing path](bugs/fsspec-missing-object.md)
 - [fsspec wrote to the local disk below a store that was not mounted](bugs/fsspec-missing-store-root.md)
 - [`mv` in a transaction published an empty directory](bugs/fsspec-mv-in-transaction.md)
@@ -357,7 +377,10 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Three more ways to free live data, and messages after a failed send](bugs/garbage-review-fixes.md)
 - [`garbage enable` overtook an acknowledged purge](bugs/garbage-setting-overtook-purge.md)
 - [A loss of UDP left a storm of handshakes](bugs/handshake-storm.md)
+- [An old copy that consists of hard links passed for the original](bugs/hard-link-copy-votes.md)
 - [`/health` was 200 on a node with an expired certificate](bugs/health-with-an-expired-certificate.md)
+- [The hint of an erased migration survives the recovery](bugs/hint-of-an-erased-migration-survives-the-recovery.md)
+- [Two histories of the controller elect leaders in one term](bugs/histories-elect-in-one-term.md)
 - [A migration held writes for an intent that could not end](bugs/holds-with-undecided-renames.md)
 - [A node led no shard after a bulk load](bugs/host-taken-for-fast.md)
 - [A hot dataset leaves a node far above the mean load](bugs/hot-dataset-stays-uneven.md)
@@ -365,6 +388,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Faults of huge pages stalled the event loops](bugs/huge-page-faults.md)
 - [Identical concurrent `set_quota` calls took quadratic time](bugs/identical-quota-changes.md)
 - [An idle scan that could not spool blocked a rolling restart](bugs/idle-scan-blocks-rolling-restart.md)
+- [A writer's import failed for a tree that had been removed before it](bugs/import-blames-an-earlier-removal.md)
 - [Import judges a column by its name](bugs/import-columns.md)
 - [An import without the admin role leaked a moved location](bugs/import-leaks-moved-location.md)
 - [An import missed a shared file while its shard was down](bugs/import-misses-a-shared-file-on-a-down-shard.md)
@@ -390,12 +414,14 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A node that had not joined suppressed every critical alert](bugs/joining-node-hides-alerts.md)
 - [A recovery of both shards of a migration kept the older copy](bugs/joint-recovery-keeps-older-partition.md)
 - [The files of a killed restore lost their data after a removal with the queue off](bugs/killed-restore-frees-data-with-the-queue-off.md)
+- [Known issues that had no test](bugs/known-issues-without-a-test.md)
 - [Above 64 nodes, a rolling restart failed running scans](bugs/large-cluster-status-omits-scans.md)
 - [A recovery on the last host did not restart the retention of the trash](bugs/last-host-purges-recovered-trash.md)
 - [The last host of a cluster trusted a clock that had been outvoted](bugs/last-host-trusts-its-clock.md)
 - [A late copy of a control request undid a later one](bugs/late-control-requests.md)
 - [A timed-out `garbage enable` configured a shard that was added later](bugs/late-garbage-settings-on-a-new-shard.md)
 - [A late probe reply stopped both processes of a node](bugs/late-probe-reply-stops-both-processes.md)
+- [A migration or split of a disputed directory aborts nodes, or loses a file](bugs/layout-change-of-a-disputed-directory.md)
 - [A change of leader restarted a rebuild from zero](bugs/leader-change-restarts-transfer.md)
 - [A starved or unreachable leader kept its leadership](bugs/leader-keeps-writes-that-it-cannot-serve.md)
 - [A leader lease gave stale reads](bugs/leader-lease.md)
@@ -411,10 +437,13 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A real-time loop slept while a snapshot waited for the disk](bugs/loop-sleeps-while-a-snapshot-waits.md)
 - [Event loops waited for threads of a lower priority, and for jemalloc's](bugs/loop-waits-for-background-threads.md)
 - [A node without its identity discarded an intact log](bugs/lost-identity.md)
+- [The manual contradicted itself and the code](bugs/manual-contradicts-itself.md)
 - [The memory alert did not fire on small nodes](bugs/memory-alert-on-small-nodes.md)
 - [Plain use took nodes above their memory limit](bugs/memory-outside-the-account.md)
 - [`restore --merge` replaced the garbage delay of a serving cluster](bugs/merge-replaces-the-garbage-delay.md)
+- [`restore --merge` sealed a directory with entries that the backup lacked](bugs/merge-seals-further-entries.md)
 - [A migration waited for its stream to drain](bugs/migration-waits-for-empty-stream.md)
+- [A mirror took the end of an export for the whole](bugs/mirror-of-a-filtered-export.md)
 - [A mirror removed more than its limit, and trusted a truncated listing](bugs/mirror-removes-more-than-its-plan.md)
 - [A replica whose state differed kept serving](bugs/mismatched-replica-keeps-serving.md)
 - [A client joined the fragments of two replies](bugs/mixed-replies.md)
@@ -432,6 +461,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Calls of a mount outlasted its death and fatal signals](bugs/mount-hangs.md)
 - [A killed overwrite stays readable while a child lives](bugs/mount-killed-overwrite-readable.md)
 - [A mount wrote to the local disk below an unmounted store](bugs/mount-missing-store.md)
+- [Other hosts saw neither the time nor the holder of an open lock file](bugs/mount-open-lock-file.md)
 - [Refused changes that only a reader kept lost a `utime`, and stopped other calls](bugs/mount-orphaned-draft.md)
 - [Incremental backups missed a file that was closed late](bugs/mount-publication-time.md)
 - [A rebased publication dropped its object's `flock`](bugs/mount-rebased-object-unlocked.md)
@@ -440,12 +470,16 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [One file of a mount had several sets of locks and pages](bugs/mount-several-inodes.md)
 - [A short object shifted the later bytes of a mounted file](bugs/mount-short-object.md)
 - [Calls by path on the mount failed beside other hosts](bugs/mount-spurious-errors.md)
+- [`chmod` failed with `ESTALE` beside the same mount's renames](bugs/mount-stale-after-own-removal.md)
 - [The mount's stale directories bypassed modes and their TTL](bugs/mount-stale-directories.md)
 - [`close` moved a time that `fstat` had taken from a lookup](bugs/mount-time-from-lookup.md)
 - [`stat` on a mount returned a former mode beside other calls of `stat`](bugs/mount-torn-attributes.md)
+- [Other hosts saw two contents with one size and time](bugs/mount-touch-gives-two-contents-one-time.md)
 - [A truncation to the size that the mount last knew did nothing](bugs/mount-truncation-to-stale-size.md)
 - [The mount did not store some completed writes](bugs/mount-unstored-writes.md)
+- [The first write waited for an unrelated file system](bugs/mount-write-waits-for-unrelated-mount.md)
 - [A reader got zeros after a refused append](bugs/mount-zeros-after-discarded-append.md)
+- [A reader got zeros beside an overwrite on its mount](bugs/mount-zeros-beside-overwrite.md)
 - [The loss of one host stopped a shard whose replica moved within it](bugs/move-within-domain.md)
 - [Nodes at new addresses never found each other](bugs/moved-nodes.md)
 - [The controller moved shards onto their diverged replicas](bugs/moves-onto-diverged-replicas.md)
@@ -454,13 +488,16 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Transactions below a path starved its rename, `du` and every backup](bugs/nested-transactions-starve-a-cut.md)
 - [New clients, a job's start and a checkpoint miss P5](bugs/new-clients-miss-isolation.md)
 - [A new replica as leader delayed the expiry of the trash](bugs/new-replica-delays-expiry.md)
+- [A new replica had no memory limits until its node's next measurement](bugs/new-replica-has-no-memory-limits.md)
 - [A shard that was added during a recovery hid the loss of the garbage settings](bugs/new-shard-hides-lost-garbage-settings.md)
 - [A shard that was added during a recovery delivered garbage](bugs/new-shard-ignores-recovery-suspension.md)
 - [A recovery refused a shard that could never elect a leader](bugs/new-shard-without-a-first-leader.md)
 - [The change feed gives no cursor after the recovery of an unused shard](bugs/no-cursor-after-recovery-of-an-unused-shard.md)
 - [A node of a lost history was admitted under a skipped id](bugs/node-of-a-lost-history-is-admitted-under-a-skipped-id.md)
 - [Small nodes with five replicas become full early](bugs/nodes-become-full-early.md)
+- [An offline shard raised no alert](bugs/offline-shard-is-healthy.md)
 - [A rename of release 0.2.0 returned the locations of a shared file](bugs/old-rename-returns-shared-locations.md)
+- [The `restore` of 0.3.0 failed for a backup of feature version 7](bugs/old-restore-fails-on-new-settings.md)
 - [One clock, or an outage, expired the trash and the garbage delay early](bugs/one-clock-expired-data.md)
 - [One clock ended the delay of garbage from before the upgrade](bugs/one-clock-expired-upgraded-garbage.md)
 - [One host counted as two clocks](bugs/one-host-counted-as-two-clocks.md)
@@ -528,6 +565,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A recovery hid what it was unsure of](bugs/recovery-hides-what-it-is-unsure-of.md)
 - [A recovery kept a stale link for one round](bugs/recovery-keeps-a-renamed-link.md)
 - [A recovered shard had old garbage settings and sequences, and queued live locations](bugs/recovery-loses-garbage-state.md)
+- [The recovery of a disputed shard names no shared location if the queue was never enabled](bugs/recovery-of-a-dispute-omits-shared-locations.md)
 - [A recovery did not name a seal that it had lost](bugs/recovery-omits-a-lost-seal.md)
 - [The recovery procedure stopped at its backup](bugs/recovery-procedure-stops-at-backup.md)
 - [A recovery purged a tree whose restore it had lost](bugs/recovery-purges-restored-tree.md)
@@ -548,6 +586,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A shard that a removed node led counted as lost](bugs/removed-node-leads-a-shard.md)
 - [A removed quota refused creates in a new directory at its path](bugs/removed-quota-refuses-creates.md)
 - [A grant for only a sealed tree sufficed to unseal it](bugs/rename-escapes-a-seal.md)
+- [A rename into a quota timed out during the upgrade from 0.3.0](bugs/rename-into-a-quota-during-the-upgrade.md)
 - [Renaming a quota's directory evaded the order of purges](bugs/renamed-quota-evades-purge-order.md)
 - [Renames of split directories kept an emptied quota full](bugs/renames-keep-a-quota-full.md)
 - [Renames onto one name starved](bugs/renames-onto-one-name.md)
@@ -566,6 +605,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A backup with a full trash could not be restored](bugs/restore-of-full-trash.md)
 - [A restore leaked the objects of a file whose path was taken](bugs/restore-onto-another-file-leaks.md)
 - [`restore` mishandled quotas, the trash and a trailing slash](bugs/restore-options.md)
+- [A restore into a new cluster outlasted the garbage delay](bugs/restore-outlasts-the-delay.md)
 - [A copy that was restored over the files passed for the original](bugs/restore-over-files.md)
 - [One failed entry blocked `restore --step finish` for ever](bugs/restore-step-with-skipped-entry-blocks-finish.md)
 - [`restore` gave a location two owners](bugs/restore-two-owners.md)
@@ -574,6 +614,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [`garbage resume` left a killed restore's copies unmarked](bugs/resume-leaves-copies-unmarked.md)
 - [`garbage resume` searched before the end of a fence if no suspension was free](bugs/resume-without-a-free-suspension.md)
 - [A retry table's limit fell below its size](bugs/retry-limit-below-size.md)
+- [Faults in the fixes for backups, standbys and seals](bugs/review-of-backup-and-standby-fixes.md)
 - [Review of changed tests after clones and the change feed](bugs/review-of-changed-tests-after-clones-and-the-feed.md)
 - [Review of changed tests after the work on routes and scans](bugs/review-of-changed-tests-after-routes-and-scans.md)
 - [Review of the last changed tests before 0.3.0](bugs/review-of-changed-tests-before-0.3.0.md)
@@ -600,6 +641,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Nodes that fail authentication](bugs/revoked-nodes.md)
 - [A rollback erases one side of a migration](bugs/rollback-erases-one-side-of-a-migration.md)
 - [A witnessed rollback went undetected](bugs/rollback-evidence.md)
+- [A rolled-back shard reissues ids, and unrelated directories merge](bugs/rolled-back-shard-reissues-ids.md)
+- [A rolling restart failed a running backup](bugs/rolling-restart-fails-backup.md)
 - [A rolling restart or a renewal failed a running scan](bugs/rolling-restart-fails-scan.md)
 - [A quota of the root failed the restore of the trash](bugs/root-quota-fails-restore.md)
 - [The third routine rotation refused recent tickets](bugs/rotations-drop-valid-keys.md)
@@ -637,6 +680,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A failed shard blocked a path that it had just given up](bugs/stale-route-of-a-failed-shard.md)
 - [One node's stale map hid a shard](bugs/stale-shard-count.md)
 - [Leaders resent 4 MiB at each heartbeat to a stalled follower](bugs/stalled-follower-resends.md)
+- [A standby refuses the exports of its source, and `restore --path` inherited nothing](bugs/standby-refuses-its-source.md)
 - [A start loaded another cluster's snapshot](bugs/start-loads-a-foreign-snapshot.md)
 - [A dead and a starved replica left a shard without a leader](bugs/starved-follower-ends-leadership.md)
 - [`status` came from a removed node's stale map](bugs/status-from-a-stale-map.md)
@@ -671,6 +715,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [An upgrade on a full disk did not lock out the earlier release](bugs/upgrade-on-full-disk.md)
 - [The upgrade tests timed out on busy cores](bugs/upgrade-tests-on-busy-cores.md)
 - [A vote floor that no log reached](bugs/vote-floor.md)
+- [A walk omitted entries while its root was renamed away and back](bugs/walk-misses-a-returning-root.md)
 - [A watch under asyncio.wait_for never listed again](bugs/watch-under-wait-for.md)
 - [A shard of few wide files was never split](bugs/wide-files-not-split.md)
 - [A witness adopted the map of the fork](bugs/witness-adopts-the-map-of-a-fork.md)
