@@ -80,6 +80,19 @@ def test_backup_with_the_queue_off_keeps_the_data_of_its_files(cluster, client, 
     assert {"/kept/1", "/reused/2"} <= cluster.export_entries().keys()
 
 
+def test_restore_refuses_a_backup_without_a_search_after_a_forgotten_delivery(cluster, client,
+                                                                              tmp_path):
+    assert client.read_garbage().locations == [(7, 2)]  # No backup can then remove this entry.
+    queue_large_backlog(client)
+    cluster.run("garbage", "disable")
+    create_files(client, "/reused", [2])
+    assert "may free the data of a file" in cluster.run("backup", tmp_path / "backup").stderr
+    client.remove_tree("/reused", permanent=True)
+    assert 2 in drain_garbage(cluster, client)
+    result = cluster.run("restore", tmp_path / "backup", "--path", "/reused", expected_status=1)
+    assert "has forgotten" in result.stderr
+
+
 def test_backup_searches_the_backlog_of_a_shard_that_answers_late(create_cluster, tmp_path):
     cluster = create_cluster(node_count=5)
     cluster.run("admin", "balancer", "off")

@@ -412,6 +412,31 @@ TEST_P(ErasedMigrationTest, ShardOfTheLostHistoryHidesNoWrite) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ErasedMigrationTest, GetTestSeeds());
 
+// Disputes need feature version 7.
+class ErasedMigrationBeforeUpgradeTest : public ErasedMigrationTest {
+ protected:
+  ErasedMigrationBeforeUpgradeTest() { newest_feature_version_ = 6; }
+};
+
+TEST_P(ErasedMigrationBeforeUpgradeTest, StatusNamesTheDirectoryWithTwoOwners) {
+  EraseMigration(forked_shard_, intact_shard_);
+  EmptyAllWitnesses();
+  const pb::StatusReply status = GetStatus();
+  EXPECT_FALSE(status.settled());
+  EXPECT_THAT(status.warnings(), Contains(HasSubstr(fmt::format("shards {} and {} both own \"/d\"",
+                                                                forked_shard_, intact_shard_))));
+}
+
+// An expected failure, for the known issues in README.md.
+TEST_P(ErasedMigrationBeforeUpgradeTest, KnownIssueNoLookupMissesAWriteSinceTheRollback) {
+  EraseMigration(forked_shard_, intact_shard_);
+  ASSERT_EQ(Create("/d/kept"), ErrorCode::kOk);
+  EmptyAllWitnesses();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(Lookup("/d/kept"), ErrorCode::kNotFound), "/d/kept");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ErasedMigrationBeforeUpgradeTest, GetTestSeeds());
+
 // Only the lost history has created the last shard, and one of its replicas remains.
 class AbandonedShardTest : public ErasedMigrationTest {
  protected:

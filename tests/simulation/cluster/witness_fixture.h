@@ -16,6 +16,7 @@ class WitnessFixture : public ClusterFixture {
                   .replica_count = replica_count,
                   .configure_node = [this](size_t, NodeOptions& options) {
                     options.replacement_delay = 1h;
+                    options.feature_versions.newest = newest_feature_version_;
                     if (!seeds_.empty()) options.resolve_seeds = [seeds = seeds_] { return seeds; };
                   }});
     FillAllShards("/data");
@@ -150,6 +151,7 @@ class WitnessFixture : public ClusterFixture {
     });
   }
 
+  uint32_t newest_feature_version_ = kFeatureVersion;
   size_t witness_index_ = 0;
   std::vector<size_t> fork_indexes_;  // The first is rolled back, and the second is stale.
   std::vector<size_t> other_indexes_;

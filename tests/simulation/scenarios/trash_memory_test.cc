@@ -497,14 +497,13 @@ TEST_F(QuotaGarbageTest, QuotaLimitsTheLocationsThatANestedQuotaQueues) {
   })),
             kOk);
   EnableQueue(24h);
+  ErrorCode rename_code = kOk;
   for (int count = 0; count < 1500; ++count) {
-    CreateLargeFiles("/team", 1);
-    if (test_.Wait(test_.StartRename("/team/0", "/team/final/file", /*replace=*/true)) != kOk)
-      break;
+    if (rename_code == kOk) CreateLargeFiles("/team", 1);  // A refused rename leaves its source.
+    rename_code = test_.Wait(test_.StartRename("/team/0", "/team/final/file", /*replace=*/true));
     test_.simulator().RunFor(20ms);
   }
-  EXPECT_EQ(test_.Wait(test_.StartRename("/team/0", "/team/final/file", /*replace=*/true)),
-            kNoSpace);
+  EXPECT_EQ(rename_code, kNoSpace);
   EXPECT_EQ(test_.Wait(test_.StartCreate("/other")), kOk);
 }
 
