@@ -4,6 +4,7 @@
 
 #include "base/path.h"
 #include "simulation/combinations/feature.h"
+#include "simulation/combinations/models/file_copy_log.h"
 #include "simulation/combinations/models/recovery_log.h"
 #include "simulation/combinations/path_generator.h"
 #include "simulation/combinations/procedures.h"
@@ -12,6 +13,8 @@ namespace ridgeway::simulation {
 namespace {
 
 constexpr int kMaxAttemptCount = 20;
+// An earlier refusal may precede an election.
+constexpr int kRefusalCountBeforeStoppingCopies = 3;
 
 // Destroys most disks of a shard while its survivor lags, and then follows the manual's procedure.
 // The other features go on meanwhile. The recovery is often killed, and sometimes meets new faults.
@@ -21,6 +24,7 @@ class LostMajority final : public Feature {
 
   void StartObserving() override {
     log_ = &world_.GetModel<RecoveryLog>();
+    file_copies_ = &world_.GetModel<FileCopyLog>();
     world_.observer().shard_changed.Subscribe(
         [this](const ShardView& before, const ShardView& after) {
           if (before.recovery.repair_count() != after.recovery.repair_count()) ++repair_count_;
@@ -30,7 +34,7 @@ class LostMajority final : public Feature {
   void RunActivePhase(Actor& actor) override {
     while (WaitForNextAction(actor, 2s)) {
       if (!world_.TryBeginExclusiveFault()) continue;
-      const std::set<size_t> lost_indexes = LoseNodes(actor);
+      std::set<size_t> lost_indexes = LoseNodes(actor);
       RecoverGroups(actor, lost_indexes);
       if (random_.GenerateBool(0.3)) WaitForNextAction(actor, 2s);
       ReplaceNodes(actor, lost_indexes);
@@ -84,7 +88,7 @@ class LostMajority final : public Feature {
     return groups;
   }
 
-  void RecoverGroups(Actor& actor, const std::set<size_t>& lost_indexes) {
+  void RecoverGroups(Actor& actor, std::set<size_t>& lost_indexes) {
     world_.ForbidOtherFaults();
     actor.AddSeeds(world_.cluster().GetAddresses());  // Its first ones may all be lost.
     for (const size_t index : lost_indexes) {
@@ -93,6 +97,7 @@ class LostMajority final : public Feature {
     actor.Sleep(FaultTable::kMaxMessageDelay);
     std::set<std::string> flags;
     CommandRecord command;
+    int refusal_count = 0;
     for (int attempt = 0; attempt < kMaxAttemptCount && !world_.has_failed(); ++attempt) {
       std::set<GroupId> groups = ListLeaderlessGroups();
       if (groups.empty() && IsFinalRun(command)) return CompleteRecovery();
@@ -107,6 +112,9 @@ class LostMajority final : public Feature {
       for (const char* flag : {"--allow-empty", "--accept-freed-data"}) {
         if (command.exit_status == 1 && command.HasError(flag)) flags.insert(flag);
       }
+      if (command.HasError("stop those whose disks are old") &&
+          ++refusal_count >= kRefusalCountBeforeStoppingCopies)
+        StopBlockedCopies(actor, command, lost_indexes);
       if (command.HasError("share a location")) ResolveSharedLocations(actor, attempt);
       if (command.HasError("still waiting") && !command.has_succeeded() &&
           Now() > command.start_time + 100s)
@@ -116,6 +124,33 @@ class LostMajority final : public Feature {
       actor.Sleep(command.exit_status == 1 ? 100ms * (1 + attempt) : 20ms);
     }
     world_.Fail("the recovery did not complete: {}", command.errors);
+  }
+
+  // A former file copy votes in a new replica only after its peers have verified it, so a shard can
+  // have a majority that answers and no leader. Stops such nodes of the shard that `refusal` names,
+  // and adds them to `lost_indexes`. A node that was never copied stays, and so fails the seed.
+  void StopBlockedCopies(Actor& actor, const CommandRecord& refusal,
+                         std::set<size_t>& lost_indexes) {
+    if (file_copies_->nodes.empty()) return;
+    const Result<pb::StatusReply> status = world_.FetchStatus();
+    if (!status.ok()) return;
+    for (const pb::NodeStatus& node : status->nodes()) {
+      const std::optional<size_t> index = world_.cluster().FindIndex(node.id());
+      if (!index || !node.is_blocked_as_copy() || !file_copies_->nodes.contains(node.id()) ||
+          !IsVoterOfRefusedGroup(*index, refusal) || !lost_indexes.insert(*index).second)
+        continue;
+      world_.Trace("stopping node index {}, which is blocked as a copy", *index);
+      world_.faults().RetireNode(*index);
+      actor.Sleep(FaultTable::kMaxMessageDelay);
+    }
+  }
+
+  bool IsVoterOfRefusedGroup(size_t index, const CommandRecord& refusal) {
+    for (GroupId group = kControllerGroup; group <= world_.observer().shards().size(); ++group) {
+      if (refusal.HasError(fmt::format("shard {} has not lost its majority", group)))
+        return world_.FindVoterIndexes(group).contains(index);
+    }
+    return false;
   }
 
   static bool IsFinalRun(const CommandRecord& command) {
@@ -185,6 +220,7 @@ class LostMajority final : public Feature {
 
   PathGenerator paths_{world_};
   RecoveryLog* log_ = nullptr;
+  const FileCopyLog* file_copies_ = nullptr;
   uint64_t repair_count_ = 0;
 };
 

@@ -1,4 +1,5 @@
 #include "simulation/combinations/feature.h"
+#include "simulation/combinations/models/file_copy_log.h"
 
 namespace ridgeway::simulation {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 class OldDisks final : public Feature {
  public:
   using Feature::Feature;
+
+  void StartObserving() override { file_copies_ = &world_.GetModel<FileCopyLog>(); }
 
   void RunActivePhase(Actor& actor) override {
     SimulatedCluster& cluster = world_.cluster();
@@ -34,8 +37,9 @@ class OldDisks final : public Feature {
       const bool may_roll_back = !has_majority && LeavesAllMajorities(indexes, former_voters);
       std::map<size_t, DiskImage> originals;
       for (const size_t index : indexes) {
-        originals[index] =
-            ReplaceDisk(index, images[index].second, !may_roll_back || random_.GenerateBool(0.5));
+        const bool is_file_copy = !may_roll_back || random_.GenerateBool(0.5);
+        if (is_file_copy) file_copies_->nodes.insert(images[index].first);
+        originals[index] = ReplaceDisk(index, images[index].second, is_file_copy);
       }
       if (has_majority) {
         RIDGEWAY_COVER("combination.majority_of_file_copies");
@@ -81,6 +85,8 @@ class OldDisks final : public Feature {
     world_.faults().EndFault(crash);
     return original;
   }
+
+  FileCopyLog* file_copies_ = nullptr;
 };
 
 const FeatureRegistration<OldDisks> kRegistration("old_disks", 0.25);
