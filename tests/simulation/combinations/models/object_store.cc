@@ -17,12 +17,16 @@ bool ObjectStore::IsOwner(EntryId id, const EntryView& entry, ObjectId object) c
   return copy == nullptr || !copy->objects.contains(object);
 }
 
-bool ObjectStore::HasOtherMarkedFile(ObjectId object, EntryId copy_id) const {
-  const auto is_owner = [&](const auto& item) {
-    return item.first != copy_id && item.second.is_shared &&
-           IsOwner(item.first, item.second, object);
-  };
-  return HasFile(is_owner);
+// Ignores the new files of `after` that are not classified yet: one commit can create several files
+// with one object, and none of them is the source of another.
+bool ObjectStore::HasSource(const ShardView& after, ObjectId object, EntryId copy_id,
+                            bool counts_orphans) const {
+  return HasFile([&](const auto& item) {
+    return (entry_objects_.contains(item.first) || !after.entries.contains(item.first)) &&
+           item.first != copy_id && item.second.is_shared &&
+           (counts_orphans ? std::ranges::count(item.second.objects, object) > 0
+                           : IsOwner(item.first, item.second, object));
+  });
 }
 
 bool ObjectStore::HasFile(
@@ -48,13 +52,12 @@ bool ObjectStore::IsWithinDelay(const Object& object) const {
   return !settings.may_be_disabled && world_.Now() < *object.loss_time + settings.min_delay;
 }
 
-void ObjectStore::RecordDuplicate(EntryId id, const EntryView& entry, ObjectId object_id,
-                                  bool is_new) {
+void ObjectStore::RecordDuplicate(const ShardView& after, EntryId id, const EntryView& entry,
+                                  ObjectId object_id, bool is_new) {
   Object& object = objects_[object_id];
-  // `owners` lacks the files of this commit, in which a restore may create several with one object.
   if (std::exchange(object.was_owned, true)) {
     object.is_reused |=
-        !entry.is_shared || object.owners.empty() || !HasOtherMarkedFile(object_id, id);
+        !entry.is_shared || !HasSource(after, object_id, id, /*counts_orphans=*/false);
   }
   const bool is_unguarded =
       is_new && GetBaseName(entry.path).starts_with(kDuplicatePrefix) &&
@@ -81,21 +84,12 @@ void ObjectStore::RecordDuplicate(EntryId id, const EntryView& entry, ObjectId o
 }
 
 void ObjectStore::RecordSharedFiles(const ShardView& after) {
-  // A new file of this step that is not classified yet may be an orphaned copy too.
-  const auto has_source = [&](ObjectId object, EntryId copy_id, bool counts_orphans) {
-    return HasFile([&](const auto& item) {
-      return (entry_objects_.contains(item.first) || !after.entries.contains(item.first)) &&
-             item.first != copy_id && item.second.is_shared &&
-             (counts_orphans ? std::ranges::count(item.second.objects, object) > 0
-                             : IsOwner(item.first, item.second, object));
-    });
-  };
   for (const auto& [id, entry] : after.SelectEntries(after.changed_ids)) {
     const bool is_new = !entry_objects_.contains(id);
     const std::vector<ObjectId> former_objects = std::exchange(entry_objects_[id], entry.objects);
     for (const ObjectId object : entry.objects) {
       if (std::ranges::count(former_objects, object) == 0)
-        RecordDuplicate(id, entry, object, is_new);
+        RecordDuplicate(after, id, entry, object, is_new);
     }
     if (!entry.is_shared) continue;
     const bool is_staged = entry.path.find(kStagingComponent) != std::string::npos;
@@ -104,12 +98,13 @@ void ObjectStore::RecordSharedFiles(const ShardView& after) {
       const bool was_shared = std::exchange(objects_[object].was_shared, true);
       // A backup may have an orphaned copy that a workload has renamed.
       const bool may_be_orphaned = is_staged ? was_shared : objects_[object].has_orphaned_copy;
-      if (!is_new || !may_be_orphaned || has_source(object, id, /*counts_orphans=*/false)) continue;
+      if (!is_new || !may_be_orphaned || HasSource(after, object, id, /*counts_orphans=*/false))
+        continue;
       objects_[object].has_orphaned_copy = true;
       OrphanedCopy& copy =
           orphaned_copies_.try_emplace(id, OrphanedCopy{world_.Now()}).first->second;
       copy.objects.insert(object);
-      copy.lacks_source |= is_staged && !has_source(object, id, /*counts_orphans=*/true);
+      copy.lacks_source |= is_staged && !HasSource(after, object, id, /*counts_orphans=*/true);
     }
   }
 }

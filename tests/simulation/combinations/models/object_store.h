@@ -62,10 +62,12 @@ class ObjectStore {
  private:
   bool IsOwner(EntryId id, const EntryView& entry, ObjectId object) const;
   void RecordSharedFiles(const ShardView& after);
-  void RecordDuplicate(EntryId id, const EntryView& entry, ObjectId object, bool is_new);
+  void RecordDuplicate(const ShardView& after, EntryId id, const EntryView& entry, ObjectId object,
+                       bool is_new);
   bool IsWithinDelay(const Object& object) const;
   bool HasFile(absl::FunctionRef<bool(const std::pair<const EntryId, EntryView>&)> is_match) const;
-  bool HasOtherMarkedFile(ObjectId object, EntryId copy_id) const;
+  bool HasSource(const ShardView& after, ObjectId object, EntryId copy_id,
+                 bool counts_orphans) const;
   void UpdateOwners(const ShardView& before, const ShardView& after);
   void FreeDeliveredObjects(const CallRecord& call);
 
