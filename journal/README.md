@@ -112,6 +112,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Retry storms](design/overload.md)
 - [How an overwrite keeps a file's attributes](design/overwrite-attributes.md)
 - [A pause of directory updates for quota changes and handovers](design/pause-of-directory-updates.md)
+- [`peak` at 200M entries after the bug fixes: c0e66d99](design/peak-after-the-bug-fixes.md)
 - [What made `peak` miss its windows at 200M entries](design/peak-stalls.md)
 - [The tail of `peak`](design/peak-tail.md)
 - [A peer's messages leave as one bundle of datagrams](design/peer-bundles.md)
@@ -311,6 +312,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A fork supersedes the boot of an intact node whose id it issues again](bugs/fork-supersedes-the-boot-of-an-intact-node.md)
 - [A forked child reported every path as missing](bugs/forked-child-loses-credentials.md)
 - [Two threads of a forked child each opened a connection](bugs/forked-child-opens-twice.md)
+- [A former file copy blocks the recovery of a new shard](bugs/former-copy-blocks-recovery-of-a-new-shard.md)
 - [Former voters resumed from their copies](bugs/former-voters-resume.md)
 - [A follower dropped the slow replies to forwarded writes](bugs/forwarded-replies-lost.md)
 - [Two bugs of other features that the combinations with clones found](bugs/found-by-combinations-with-clones.md)
