@@ -147,7 +147,7 @@ The new experiments also ran alone, twice. They passed on the release build. Wit
 findings. The other five new checks have been seen to fail only on doctored histories.
 
 The guarantees now also exclude from P4's 500 ms an overloaded shard or network, and from P5 the shards that share saturated
-nodes, for which [overload](../../docs/overload.md#isolation) reports 2.9 times. The requirements have neither exclusion.
+nodes, for which the manual then reported 2.9 times. The requirements have neither exclusion.
 
 ## Check before release 0.2.0
 

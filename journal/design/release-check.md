@@ -80,3 +80,20 @@ The stages ran one by one, at a host load of 55 to 160. **The script has still n
 
 - `mirror_frees_renamed_file`: the verification dropped the wrongly queued locations before the test's collector saw them. The test now counts the queue within a delay, and finds 6 instead of 3.
 - `fork_replaces_stopped_voters`: `GracefulForkRestartTest` passes with the bug at all 16 sync latencies, of which two once failed. We did not trace whether it misses the race or a later fix covers it. Five tests of `RecordedHistoryTest` and two of `status` fail, and the table names one of the former.
+
+## The whole run before 0.3.1
+
+At 01a5a2cb with 4,000 seeds instead of 20,000, on 14 jobs at a host load of 30 to 180, the script took 79 minutes. **Nine of its ten stages passed, so it has still not passed as a whole.** It was not repeated after the later fixes.
+
+| Stage | Seconds, with its build | Result |
+| --- | --- | --- |
+| Optimized programs | 909 | Passed |
+| 4,000 seeds | 217 | Passed |
+| 800 combinations | 621 | **Failed,** and stopped at its fifth failure, after 585 seeds |
+| Large clusters; fuzzers; injected bugs | 332; 277; 625 | Passed |
+| ThreadSanitizer | 700 | 718 unit and 207 cluster tests, no report |
+| Independent check: `loaded`; `five-replicas`; `upgrade` | 359; 412; 309 | Passed |
+
+Three of the five seeds were a bug of the product: a new replica had no memory limits until its node's next measurement. The other two were [false alarms](../bugs/false-alarms-of-cursor-expiry-and-settings-warning.md).
+About 1,500 further seeds gave two more false alarms and [an open bug](../bugs/former-copy-blocks-recovery-of-a-new-shard.md). All eight seeds pass on their own commits with the corrections, the last because the simulated operator now follows the command's advice.
+At one failure in 500 seeds, a default run of 4,000 should be expected to find more.
