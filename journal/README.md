@@ -442,6 +442,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The manual contradicted itself and the code](bugs/manual-contradicts-itself.md)
 - [The memory alert did not fire on small nodes](bugs/memory-alert-on-small-nodes.md)
 - [Plain use took nodes above their memory limit](bugs/memory-outside-the-account.md)
+- [A test's set-up waited for a snapshot that a bulk load defers](bugs/memory-test-waits-for-a-deferred-snapshot.md)
 - [`restore --merge` replaced the garbage delay of a serving cluster](bugs/merge-replaces-the-garbage-delay.md)
 - [`restore --merge` sealed a directory with entries that the backup lacked](bugs/merge-seals-further-entries.md)
 - [A migration waited for its stream to drain](bugs/migration-waits-for-empty-stream.md)
@@ -619,6 +620,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Faults in the fixes for backups, standbys and seals](bugs/review-of-backup-and-standby-fixes.md)
 - [Review of changed tests after clones and the change feed](bugs/review-of-changed-tests-after-clones-and-the-feed.md)
 - [Review of changed tests after the work on routes and scans](bugs/review-of-changed-tests-after-routes-and-scans.md)
+- [Review of the changed tests and formats after 01a5a2cb](bugs/review-of-changed-tests-and-formats.md)
 - [Review of the last changed tests before 0.3.0](bugs/review-of-changed-tests-before-0.3.0.md)
 - [Review of the changed tests for 0.3.1](bugs/review-of-changed-tests-for-0.3.1.md)
 - [Review of the changed tests for memory, forks and imports](bugs/review-of-changed-tests-for-memory-forks-and-imports.md)

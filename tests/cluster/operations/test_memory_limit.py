@@ -16,7 +16,7 @@ import ridgeway
 
 from local_cluster import wait_until
 from memory_workload import FILES_PER_DIRECTORY, LONG_PATH, MemoryWorkload, is_no_space
-from release_fixture import has_snapshot
+from release_fixture import INCOMPRESSIBLE_LOCATIONS, has_snapshot
 from test_wide_directory_memory import read_memory_mib
 
 MEMORY_LIMIT_MIB = 128
@@ -193,9 +193,15 @@ def test_restart_with_a_limit_below_the_snapshots_is_refused(create_cluster):
     with ridgeway.Client(cluster.config_path, timeout=60) as client:
         client.mkdir("/shard-1")
         workload = MemoryWorkload(cluster, client, [], SEED)
-        while not snapshot_path.exists() or snapshot_path.stat().st_size < 100 << 20:
-            assert len(workload.directories) < 2000, "the node has written no large snapshot"
+        for _ in range(200):
             workload.create_files(FILES_PER_DIRECTORY, workload.generate_locations(48))
+        # A bulk load defers the snapshot. These updates fill the log without adding to the state.
+        client.create("/updated")
+        update_count = 0
+        while not snapshot_path.exists() or snapshot_path.stat().st_size < 100 << 20:
+            assert update_count < 50_000, "the node has written no large snapshot"
+            client.update("/updated", locations=INCOMPRESSIBLE_LOCATIONS)
+            update_count += 1
     usage = cluster.run_json("du", "/")
     cluster.stop_nodes(1)
     for low_limit_mib in (16, MEMORY_LIMIT_MIB):

@@ -36,6 +36,8 @@ class Disk:
 
     def lose_unsynced_writes(self) -> None:
         """Waits until no process uses the file system, and then mounts it again."""
+        if not os.path.ismount(self._mount_point):  # The ioctl would shut down the host's disk.
+            raise RuntimeError(f"{self._mount_point} is not a mount point")
         descriptor = os.open(self._mount_point, os.O_RDONLY)
         try:
             fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN,
