@@ -678,6 +678,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Small errors of the operator's tools](bugs/small-operator-errors.md)
 - [A snapshot of an earlier incarnation was loaded](bugs/snapshot-of-earlier-incarnation.md)
 - [Any path with a clone's staging prefix could exceed the limit](bugs/staging-prefix-exceeds-path-limit.md)
+- [The test of a stale backlog assumed one reader](bugs/stale-backlog-test-assumes-one-reader.md)
 - [A cached lookup was older than `max_staleness` allows](bugs/stale-cached-lookups.md)
 - [A node with a stale map adopted the map of a fork](bugs/stale-node-adopts-the-map-of-a-fork.md)
 - [Stale samples of the peers started a read plan](bugs/stale-peer-samples-start-a-plan.md)

@@ -179,10 +179,12 @@ TEST_F(IoThreadTest, BacklogBeyondTheRingsIsAnsweredOnce) {
 
 TEST_F(IoThreadTest, StaleBacklogIsDroppedAndNewRequestsAreAnswered) {
   StartNodeAndClient({.is_always_active = true});
-  SendFrames(250);
+  // The thread reads up to 128 at once. Both readers may end with a partial batch, which is served.
+  constexpr size_t kFrameCount = 128 + 2 * 31 + 65;  // At least three full batches remain.
+  SendFrames(kFrameCount);
   RunFor(300ms);
   ASSERT_TRUE(RunLoopsUntil(
-      [&] { return client->frames.size() + GetStatistics().stale_datagram_count == 250; }));
+      [&] { return client->frames.size() + GetStatistics().stale_datagram_count == kFrameCount; }));
   EXPECT_GE(GetStatistics().stale_datagram_count, 96U);
   SendFrames(10);
   EXPECT_TRUE(WaitForFrames(10));
