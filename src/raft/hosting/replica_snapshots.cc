@@ -94,6 +94,9 @@ ReplicaSnapshots::RequiredSpace ReplicaSnapshots::GetRequiredSpace() const {
 void ReplicaSnapshots::ApplyEntry(const EntryView& entry) {
   log_bytes_ += EntryCache::GetCost(entry);
   if (entry.type == EntryType::kCommand) {
+    // Its state would grow beside the live one. The sender's next transfer is only stored.
+    if (store_.HasReceptionLoader()) [[unlikely]]
+      store_.CancelJob();
     state_machine_.Apply(state_.conditions.applied_index, entry.data);
   }
   if (!pending_pins_.empty()) RunDuePins();
@@ -584,7 +587,7 @@ void ReplicaSnapshots::OnSnapshotWritten(const SnapshotHeader& header) {
   compaction_deadline_ = host_.loop.Now() + kMaxCompactionDelay;
 }
 
-// Memory never holds two states of the replica.
+// Memory never holds two states of the replica, so ApplyEntry cancels a reception with a loader.
 std::unique_ptr<SnapshotLoader> ReplicaSnapshots::CreateReceptionLoader() {
   return state_.conditions.applied_index == 0 ? state_machine_.CreateLoader() : nullptr;
 }

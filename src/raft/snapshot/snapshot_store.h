@@ -49,6 +49,7 @@ class SnapshotStore {
   bool IsIdle() const { return job_ == Job::kNone; }
   bool IsLoading() const { return job_ == Job::kLoad; }
   bool IsWriting() const { return job_ == Job::kWrite; }
+  bool HasReceptionLoader() const { return job_ == Job::kReceive && image_->HasLoader(); }
   uint64_t GetFileBytes() const { return file_bytes_; }
 
   // True from a cancellation until a job succeeds. A step that was queued may have replaced the

@@ -49,8 +49,8 @@ class CheckedMachine::Loader final : public SnapshotLoader {
       machine_.Check(fields_[index] == index, "a snapshot block is out of order");
     }
     const State state{fields_.at(0), fields_.at(1)};
-    machine_.Check(state.last_index >= std::max(machine_.state_.last_index, dropped_index_),
-                   "a snapshot went back");
+    machine_.Check(machine_.state_.last_index == 0, "a snapshot was loaded beside a live state");
+    machine_.Check(state.last_index >= dropped_index_, "a snapshot went back");
     machine_.Check(!machine_.is_leading_, "a leader installed a snapshot");
     machine_.state_ = state;
     return Status();
