@@ -677,6 +677,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Small faults of hosts, commands and fsspec](bugs/small-faults.md)
 - [Small errors of the operator's tools](bugs/small-operator-errors.md)
 - [A snapshot of an earlier incarnation was loaded](bugs/snapshot-of-earlier-incarnation.md)
+- [A restarted replica held a received snapshot and its replayed log at once](bugs/snapshot-reception-beside-a-replay.md)
 - [Any path with a clone's staging prefix could exceed the limit](bugs/staging-prefix-exceeds-path-limit.md)
 - [The test of a stale backlog assumed one reader](bugs/stale-backlog-test-assumes-one-reader.md)
 - [A cached lookup was older than `max_staleness` allows](bugs/stale-cached-lookups.md)
