@@ -3,7 +3,7 @@
 **Found by** CI: `test_outgrown_follower` measured 132 MiB on a node with a limit of 128. The test had passed in many earlier runs.
 
 **How it showed.** The peak after the restart had two modes. In 84 runs beside busy cores it was 112 to 115 MiB, except for eight runs with 125 to 135, of which three failed.
-With a log line for each memory measurement, five of five high peaks had `event=receiving_snapshot` within 3 ms of the node's start. The resident size then grew by 19 MiB while no state did.
+With a log line for each memory measurement, five of five high peaks had `event=receiving_snapshot` within 8 ms of the node's start. The resident size then grew by 19 MiB while no state did.
 
 **Cause.** A replica that has applied nothing loads a snapshot's blocks as they arrive, because it has no state to free first. A restarted replica without a snapshot file has applied nothing either, until its first read
 of the log ends. If the leader's offer came in that time, the replay built one state and the reception another. The node reserves only the larger of the two, so it exceeded its limit by the smaller.
