@@ -10,6 +10,6 @@ Found by a model as tester.
 
 We did not refuse all changes during a dispute. An operator who chooses the witness's history must first move directories off the shards that would lose their majority.
 
-**Open.** Between the rollback and the node's receipt of the dispute, such a migration is still accepted, also from the balancer. The import itself does not check for its directory keys on the destination.
+**Open.** Between the rollback and the node's receipt of the dispute, such a migration is still started, also by the balancer. From feature version 7 on, [its destination refuses it](migration-merges-directories-with-one-id.md) if it has entries of the directory, or a part of the partition. An empty copy inside a partition is not found.
 
 **Tests.** `ErasedMigrationTest.LayoutOfADisputedDirectoryCannotChange` and `DisputeStopsOnlyTheMigrationsThatAffectIt`.

@@ -12,6 +12,6 @@ The gap is 1.5 × 2^30 ids. With 2^31, the gap and the named shard's own skip wo
 **Cost.** One log entry on each shard. The command fails, and must be repeated, while the disks of an online shard are full.
 
 **Open.** A rollback that leaves no dispute is never reconciled, so its shard keeps the old counter. And the renumbering does not compare two online shards with each other.
-We considered raising the bases from the controller's audit at each conflict, and did not build it. The audit's reply has no id base, and each term would have to raise them again. It would also leave the ids that were issued before the witness returned. A complete fix must renumber those, or refuse an import whose directory keys its destination has.
+We considered raising the bases from the controller's audit at each conflict, and did not build it. The audit's reply has no id base, and each term would have to raise them again. It would also leave the ids that were issued before the witness returned. A complete fix must renumber those. A destination now [refuses most migrations that would merge two directories](migration-merges-directories-with-one-id.md).
 
 **Tests.** `ErasedMigrationTest.RolledBackShardReissuesNoId*`. `KnownIssueRollbackWithoutADisputeReissuesNoId` is an expected failure.

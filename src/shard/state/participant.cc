@@ -12,6 +12,7 @@
 #include "shard/recovery/suspension.h"
 #include "shard/state/apply_command.h"
 #include "shard/state/change_recording.h"
+#include "shard/state/import_collision.h"
 #include "shard/state/quota_ceiling.h"
 
 // The prepare step of each kind of intent. A repeated prepare returns the existing intent.
@@ -238,6 +239,7 @@ CommandResult CheckImport(const ShardState& state, const pb::Intent& intent, boo
   if (auto conflict = FindImportConflict(state, intent.staged().prepared())) {
     return CommandResult::FromConflict(std::move(*conflict));
   }
+  if (auto refusal = FindInlineImportCollision(state, intent.staged())) return *std::move(refusal);
   if (!state.intents.imports().empty()) RIDGEWAY_COVER("shard.concurrent_imports");
   return {};
 }
@@ -303,6 +305,7 @@ CommandResult ApplyImportChunk(ShardState& state, const pb::ImportChunk& chunk) 
     RIDGEWAY_COVER("shard.chunk_out_of_order");
     return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
   }
+  if (auto refusal = FindChunkCollision(state, chunk)) return *std::move(refusal);
   if (chunk.has_prepare()) {
     if (auto conflict = FindImportConflict(state, chunk.prepare())) {
       return CommandResult::FromConflict(std::move(*conflict));

@@ -36,12 +36,17 @@ class ErasedMigrationTest : public WitnessFixture {
     return Await([&](auto done) { client_->Mkdir(path, {}, done); });
   }
 
-  void MigrateDirectory(ShardId destination, const std::string& path = "/d") {
+  Status RequestMigration(ShardId destination, const std::string& path) {
     pb::ControlRequest request;
     request.mutable_migrate()->set_path(path);
     request.mutable_migrate()->set_destination(destination);
-    ASSERT_EQ(cluster_->ControlAt(witness_index_, request).code(), ErrorCode::kOk);
+    const Status status = cluster_->ControlAt(witness_index_, request).status();
     simulator_.RunFor(2s);
+    return status;
+  }
+
+  void MigrateDirectory(ShardId destination, const std::string& path = "/d") {
+    ASSERT_EQ(RequestMigration(destination, path).code(), ErrorCode::kOk);
   }
 
   void EraseChanges(absl::FunctionRef<void()> change_cluster) {
@@ -166,6 +171,24 @@ class ErasedMigrationTest : public WitnessFixture {
     EmptyAllWitnesses();
   }
 
+  // Leaves two empty directories with one id, and no dispute: /other/old on the intact shard, and
+  // /d/new on the rolled-back one.
+  void ReissueDirectoryId() {
+    ASSERT_EQ(MakeDirectory("/other"), ErrorCode::kOk);
+    MigrateDirectory(intact_shard_, "/other");
+    MigrateDirectory(forked_shard_);
+    EraseChanges([&] {
+      ASSERT_EQ(MakeDirectory("/d/old"), ErrorCode::kOk);
+      MigrateDirectory(intact_shard_);
+      ASSERT_EQ(Await([&](auto done) { client_->Rename("/d/old", "/other/old", {}, done); }),
+                ErrorCode::kOk);
+      MigrateDirectory(forked_shard_);
+    });
+    EmptyAllWitnesses();
+    ASSERT_THAT(GetStatus().disputes(), testing::IsEmpty());
+    ASSERT_EQ(MakeDirectory("/d/new"), ErrorCode::kOk);
+  }
+
   void ExpectNewDirectoryToStaySeparate() {
     ASSERT_EQ(MakeDirectory("/other/new"), ErrorCode::kOk);
     MigrateDirectory(intact_shard_, "/other");
@@ -276,22 +299,47 @@ TEST_P(ErasedMigrationTest, RolledBackShardReissuesNoIdAfterItsOwnRecovery) {
 
 // An expected failure, for the known issues in README.md.
 TEST_P(ErasedMigrationTest, KnownIssueRollbackWithoutADisputeReissuesNoId) {
-  ASSERT_EQ(MakeDirectory("/other"), ErrorCode::kOk);
-  MigrateDirectory(intact_shard_, "/other");
-  MigrateDirectory(forked_shard_);
-  EraseChanges([&] {
-    ASSERT_EQ(MakeDirectory("/d/old"), ErrorCode::kOk);
-    MigrateDirectory(intact_shard_);
-    ASSERT_EQ(Await([&](auto done) { client_->Rename("/d/old", "/other/old", {}, done); }),
-              ErrorCode::kOk);
-    MigrateDirectory(forked_shard_);
-  });
-  EmptyAllWitnesses();
-  ASSERT_THAT(GetStatus().disputes(), testing::IsEmpty());
-  ASSERT_EQ(MakeDirectory("/d/new"), ErrorCode::kOk);
+  ASSERT_NO_FATAL_FAILURE(ReissueDirectoryId());
   const EntryId lost_id = GetEntryId("/other/old");
   const EntryId new_id = GetEntryId("/d/new");
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(new_id, lost_id), "lost_id");
+}
+
+TEST_P(ErasedMigrationTest, MigrationOfAReissuedIdIsRefused) {
+  ASSERT_NO_FATAL_FAILURE(ReissueDirectoryId());
+  ASSERT_EQ(Create("/other/old/old_file"), ErrorCode::kOk);
+  ASSERT_EQ(Create("/d/new/new_file"), ErrorCode::kOk);
+  for (const char* path : {"/d", "/d/new"}) {
+    const Status status = RequestMigration(intact_shard_, path);
+    EXPECT_EQ(status.code(), ErrorCode::kExists) << path;
+    EXPECT_THAT(status.message(), HasSubstr("already has a directory with the id"));
+    EXPECT_EQ(Lookup("/d/new/old_file"), ErrorCode::kNotFound) << path;
+    EXPECT_EQ(Lookup("/other/old/new_file"), ErrorCode::kNotFound) << path;
+    EXPECT_EQ(Lookup("/d/new/new_file"), ErrorCode::kOk) << path;
+    EXPECT_EQ(Lookup("/other/old/old_file"), ErrorCode::kOk) << path;
+  }
+  // The directory is now a boundary, so its parent migrates without it.
+  MigrateDirectory(intact_shard_);
+  ExpectFilledDirectory("/d");
+}
+
+// Two partitions with one id would abort the destination's nodes.
+TEST_P(ErasedMigrationTest, MigrationToAnEmptyBoundaryWithItsIdIsRefused) {
+  ASSERT_NO_FATAL_FAILURE(ReissueDirectoryId());
+  MigrateDirectory(intact_shard_, "/other/old");
+  ASSERT_EQ(Create("/d/new/new_file"), ErrorCode::kOk);
+  EXPECT_EQ(RequestMigration(intact_shard_, "/d/new").code(), ErrorCode::kExists);
+  EXPECT_EQ(Lookup("/other/old/new_file"), ErrorCode::kNotFound);
+  EXPECT_EQ(Lookup("/d/new/new_file"), ErrorCode::kOk);
+}
+
+// An expected failure, for the known issues in README.md.
+TEST_P(ErasedMigrationTest, KnownIssueEmptyDirectoryWithAReissuedIdStaysSeparate) {
+  ASSERT_NO_FATAL_FAILURE(ReissueDirectoryId());
+  ASSERT_EQ(Create("/d/new/new_file"), ErrorCode::kOk);
+  MigrateDirectory(intact_shard_);
+  const ErrorCode lookup_error = Lookup("/other/old/new_file");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lookup_error, ErrorCode::kNotFound), "lookup_error");
 }
 
 TEST_P(ErasedMigrationTest, LayoutOfADisputedDirectoryCannotChange) {
