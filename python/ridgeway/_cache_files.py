@@ -12,6 +12,7 @@ import secrets
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.implementations.cached import (CachingFileSystem, SimpleCacheFileSystem,
                                            WholeFileCacheFileSystem)
@@ -19,6 +20,7 @@ from fsspec.spec import AbstractFileSystem
 
 from ridgeway._cache_writer import HAS_WRITE_CACHE, CacheEntry, CacheWriter
 from ridgeway._call_stack import is_called_by_zip_file_system
+from ridgeway._contents import FileReader
 from ridgeway._links import MISSING_PATH_ERRNOS
 from ridgeway._transaction import PendingFiles, Transaction
 from ridgeway._wrappers import (create_uncommitted_append_error, delegate_method,
@@ -250,6 +252,18 @@ def _guard_decompression(open_method: Callable[..., Any]) -> Callable[..., Any]:
     return open_reader
 
 
+def _open_blockcache_reader(cache: AbstractFileSystem, path: str, mode: str = "rb",
+                            **options: Any) -> Any:
+    """fsspec's readers share one sparse file for all versions of `path`, and fetch by path."""
+    path = cache._strip_protocol(path)
+    compression = get_compression(path, cache.compression)
+    reader = cache.fs.open(path, mode, **options)  # DirFileSystem does not forward `_open`.
+    if isinstance(reader, FileReader):
+        cache._mkcache()
+        reader.cache_blocks_in(cache.storage[-1])
+    return compr[compression](reader, mode="rb") if compression else reader
+
+
 def _pipe_file(cache: AbstractFileSystem, *arguments: Any, **options: Any) -> None:
     """simplecache would ignore the mode "create", and overwrite the file."""
     type(list_layers(cache)[-1]).pipe_file(cache, *arguments, **options)
@@ -283,6 +297,7 @@ def _adapt_path_tests() -> None:
 
 def adapt_cache_files() -> None:
     _adapt_path_tests()
+    CachingFileSystem._open = delegate_method(CachingFileSystem._open, _open_blockcache_reader)
     CachingFileSystem.open = _delegate_writes(CachingFileSystem.open, open_writer)
     for cache_type in (WholeFileCacheFileSystem, SimpleCacheFileSystem):
         cache_type._check_file = _adapt_check_file(cache_type._check_file)

@@ -5,8 +5,10 @@ from __future__ import annotations
 import errno
 import functools
 import io
+import tempfile
 from typing import Any
 
+from fsspec.caching import MMapCache
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ridgeway import Entry
@@ -181,6 +183,17 @@ class Contents:
         return self._object_sizes[index]
 
 
+class _RetryableMMapCache(MMapCache):
+    """MMapCache adds to `blocks` before a fetch, so after an error it would return zeros."""
+
+    def _fetch(self, start: int | None, end: int | None) -> bytes:
+        try:
+            return super()._fetch(start, end)
+        except BaseException:
+            self.blocks.clear()
+            raise
+
+
 class FileReader(AbstractBufferedFile):
     """Reads the version of a file that was current when it was opened."""
 
@@ -191,6 +204,16 @@ class FileReader(AbstractBufferedFile):
         self._options = options
         self.details = details
         super().__init__(file_system, path, "rb", **{**options, "size": contents.entry.size})
+        if options.get("cache_type") == "mmap":
+            self.cache = _RetryableMMapCache(self.blocksize, self._fetch_range, self.size,
+                                             **(options.get("cache_options") or {}))
+
+    def cache_blocks_in(self, directory: str) -> None:
+        """Keeps the fetched blocks in an unlinked sparse file, which no other reader shares."""
+        with tempfile.NamedTemporaryFile(dir=directory, prefix="staging-") as file:
+            file.truncate(self.size)
+            self.cache = _RetryableMMapCache(self.blocksize, self._fetch_range, self.size,
+                                             file.name)
 
     def __reduce__(self) -> tuple[Any, ...]:
         arguments = (self.fs, self.path, self._contents, self.details, self._options)

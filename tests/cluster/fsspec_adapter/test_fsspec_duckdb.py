@@ -184,3 +184,17 @@ def test_copy_with_a_file_size_stores_all_rows(connection, directory):
     url = f"ridgeway://{directory}/rows"
     connection.execute(f"COPY ({ROWS}) TO '{url}' (FORMAT csv, FILE_SIZE_BYTES 100000)")
     assert connection.sql(f"SELECT count(*) FROM '{url}/*.csv'").fetchall() == [(ROW_COUNT,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB compares whole seconds")
+def test_query_reads_a_replacement_with_the_same_modification_second(connection, file_system,
+                                                                     directory):
+    paths = [f"{directory}/{value}.parquet" for value in range(2)]
+    for value, path in enumerate(paths):
+        connection.execute(f"COPY (SELECT {value} AS value) TO 'ridgeway://{path}'")
+        # DuckDB caches no file with a recent modification time.
+        file_system.client.update(path, mtime_ns=10**18 + value * 10**8)
+    query = f"SELECT value FROM 'ridgeway://{paths[0]}'"
+    connection.execute(query).fetchall()
+    file_system.mv(paths[1], paths[0])
+    assert connection.execute(query).fetchall() == [(1,)]

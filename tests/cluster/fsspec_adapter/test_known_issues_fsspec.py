@@ -1,11 +1,13 @@
-"""Known issues of writers that do not reach the end of a `close`."""
+"""Known issues of the fsspec file system."""
 
 import contextlib
+import os
 from unittest import mock
 
 import pytest
 
 from expected_failure import convert_setup_assertions
+from test_fsspec_caches import create_cache, requires_write_cache
 from test_fsspec_staging import client, collect_garbage, file_system, refuse_locks
 from test_fsspec_writer_owners import run_program
 from test_fsspec_writers import restore_replaced_files
@@ -56,3 +58,27 @@ def test_unmounted_store_without_a_line_in_fstab_takes_no_new_file(client, file_
     with contextlib.suppress(OSError):
         unmounted.pipe("/new", b"new")
     assert not file_system.exists("/new")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resolves every mount point")
+def test_first_write_does_not_access_an_unrelated_mount_point(client, tmp_path, file_system):
+    mount_point = tmp_path / "unrelated"
+    (tmp_path / "fstab").write_text(f"server:/export {mount_point} nfs defaults 0 0\n")
+    unused = type(file_system)(client.cluster.config_path, object_store=tmp_path / "unused")
+    with (mock.patch("ridgeway.object_store._FSTAB_PATH", str(tmp_path / "fstab")),
+          mock.patch("os.lstat", wraps=os.lstat) as lstat):
+        unused.pipe("/new", b"new")
+    assert mock.call(str(mount_point)) not in lstat.call_args_list
+
+
+@requires_write_cache
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record keeps the former uid")
+def test_check_files_serves_no_rolled_back_write_of_an_instance_without_it(file_system, tmp_path):
+    checking_cache, writing_cache = (
+        create_cache("filecache", file_system, cache_storage=str(tmp_path / "cache"),
+                     check_files=check_files) for check_files in (True, False))
+    checking_cache.cat("/file")
+    file_system.mv("/file", "/backup")
+    writing_cache.pipe("/file", b"new")
+    file_system.mv("/backup", "/file")
+    assert checking_cache.cat("/file") == b"old"

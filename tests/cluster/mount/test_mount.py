@@ -20,6 +20,7 @@ import pytest
 
 import ridgeway.fsspec
 from documentation import Page
+from expected_failure import convert_setup_assertions
 from file_process import FileProcess
 from local_cluster import BUILD_DIRECTORY, REPOSITORY_ROOT, get_program_path, wait_until
 from mounts import (client, create_mount, delete_objects, expect_errno, is_mounted, list_objects,
@@ -558,6 +559,22 @@ echo stored > point/file
 cat point/file
 umount point
 """) == "refused\nstored\n"
+
+
+@pytest.mark.skipif(not os.path.exists("/etc/fstab"), reason="needs /etc/fstab")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resolves no path of /etc/fstab")
+def test_unmounted_store_that_fstab_names_by_a_link_takes_no_write(cluster, directory, tmp_path):
+    with convert_setup_assertions():
+        output = run_in_namespaces(cluster, tmp_path, f"""
+mkdir nfs point
+ln -s nfs link
+echo "none $PWD/link tmpfs defaults 0 0" > fstab
+mount --bind fstab /etc/fstab
+ridgeway mount point --root {directory} --object-store nfs/objects
+echo lost > point/file || echo refused
+umount point
+""")
+    assert output == "refused\n"
 
 
 @pytest.mark.skipif(not os.path.exists("/etc/fstab"), reason="needs /etc/fstab")
