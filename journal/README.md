@@ -276,6 +276,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A drain made a backup fail](bugs/drain-fails-backup.md)
 - [`admin drain` trusted the status of a cut-off node](bugs/drain-stale-status.md)
 - [Drains failed a running export](bugs/drains-fail-a-scan.md)
+- [DuckDB returns the rows of a replaced Parquet file (open)](bugs/duckdb-cached-parquet-rows.md)
 - [A moved node and its original both voted](bugs/duplicate-node.md)
 - [Entries used up the space that is kept for elections](bugs/election-reserve.md)
 - [Emptying a witness costs an intact shard its majority](bugs/emptied-witness-costs-an-intact-shard-its-majority.md)
@@ -317,6 +318,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A follower dropped the slow replies to forwarded writes](bugs/forwarded-replies-lost.md)
 - [Two bugs of other features that the combinations with clones found](bugs/found-by-combinations-with-clones.md)
 - [An append to an uncommitted file failed in the middle of the commit](bugs/fsspec-append-in-transaction.md)
+- [One `blockcache` reader returned the bytes of two versions](bugs/fsspec-blockcache-mixed-versions.md)
+- [`blockcache` returned zeros after a failed read](bugs/fsspec-blockcache-zeros.md)
 - [A text file had no byte order mark, or two](bugs/fsspec-byte-order-mark.md)
 - [An append through a cache replaced the file](bugs/fsspec-cache-append.md)
 - [A cache's `open` with compression stored nothing](bugs/fsspec-cache-compression.md)
@@ -333,6 +336,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A process with an open writer of an S3 store never exited](bugs/fsspec-exit-hangs.md)
 - [A writer ignored what the callbacks of an `ExitStack` did](bugs/fsspec-exit-stack-exception.md)
 - [A failed tarfile block replaced a good file](bugs/fsspec-failed-tar-block.md)
+- [`filecache` with `check_files=True` served a write that was rolled back](bugs/fsspec-filecache-rolled-back-write.md)
 - [A forked child corrupted the object that its parent was writing](bugs/fsspec-forked-writer.md)
 - [Each unpickled file system leaked a client](bugs/fsspec-instance-cache.md)
 - [An interrupted close deleted the object of a live file](bugs/fsspec-interrupted-close.md)
@@ -373,6 +377,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A writer that the program never used replaced a file with an empty one](bugs/fsspec-unused-writer-empties-file.md)
 - [A failed transaction of a wrapping file system published its files](bugs/fsspec-wrapper-transactions.md)
 - [An fsspec writer published from its finalizer](bugs/fsspec-writer-finalizer.md)
+- [The check of `/etc/fstab` misses a link in the mount, and can hang in fsspec (open)](bugs/fstab-link-or-unrelated-mount.md)
 - [A full disk blocked the repair of a large snapshot](bugs/full-disk-blocks-the-repair-of-a-snapshot.md)
 - [A node that knew of a fork still delivered garbage](bugs/garbage-delivery-beside-a-fork.md)
 - [Queued locations escape quotas](bugs/garbage-escapes-quotas.md)
@@ -445,6 +450,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A test's set-up waited for a snapshot that a bulk load defers](bugs/memory-test-waits-for-a-deferred-snapshot.md)
 - [`restore --merge` replaced the garbage delay of a serving cluster](bugs/merge-replaces-the-garbage-delay.md)
 - [`restore --merge` sealed a directory with entries that the backup lacked](bugs/merge-seals-further-entries.md)
+- [A migration merges two directories that have one id](bugs/migration-merges-directories-with-one-id.md)
 - [A migration waited for its stream to drain](bugs/migration-waits-for-empty-stream.md)
 - [A mirror took the end of an export for the whole](bugs/mirror-of-a-filtered-export.md)
 - [A mirror removed more than its limit, and trusted a truncated listing](bugs/mirror-removes-more-than-its-plan.md)
