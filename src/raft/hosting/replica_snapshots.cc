@@ -476,6 +476,11 @@ void ReplicaSnapshots::HandleOffer(NodeId sender, const Message& offer) {
                             offer.position.index <= state_.commit_index &&
                             !state_.ConflictsWith(offer.position);
   const bool lacks_memory = !is_redundant && !HasMemoryForState(offer.commit_index);
+  // The blocks that a failed sender has delivered may take the memory that the offer needs.
+  if (lacks_memory && store_.HasReceptionLoader() &&
+      store_.IsReceptionStalled(kReceptionTimeoutCount)) {
+    store_.CancelJob();
+  }
   refused_state_bytes_ = lacks_memory ? offer.commit_index : 0;
   last_offer_time_ = host_.loop.Now();
   const LogIndex min_index =
