@@ -11,6 +11,9 @@
 **Cost.** No block outlives its reader. Each `open` needs the cluster, and each reader fetches from the store again. `filecache` and `simplecache` still keep their copies.
 In one run on a busy machine with a local store, two repeated reads of 30 MiB took 85 and 63 ms and fetched 30 MiB each. Before, they took 36 and 15 ms and fetched nothing.
 
+**What the fix broke.** A model as tester found that a reader and its cache formed a reference cycle. pyarrow does not close its readers, so 16 reads of a 16 MiB file filled 256 MiB of storage, and the process got `SIGBUS`.
+The cache now refers only to the contents (`test_unclosed_reader_frees_its_blocks_without_the_cyclic_collector`). Each reader still needs a writable `cache_storage` with free space, which a complete copy did not.
+
 **Not chosen.**
 
 - Ridgeway's reader with its default read-ahead fetches a block of 5 MiB after each distant seek, also if it has fetched that block before.

@@ -212,7 +212,8 @@ class FileReader(AbstractBufferedFile):
         """Keeps the fetched blocks in an unlinked sparse file, which no other reader shares."""
         with tempfile.NamedTemporaryFile(dir=directory, prefix="staging-") as file:
             file.truncate(self.size)
-            self.cache = _RetryableMMapCache(self.blocksize, self._fetch_range, self.size,
+            # A bound method of `self` would form a cycle, which keeps an unclosed reader's blocks.
+            self.cache = _RetryableMMapCache(self.blocksize, self._contents.read_range, self.size,
                                              file.name)
 
     def __reduce__(self) -> tuple[Any, ...]:

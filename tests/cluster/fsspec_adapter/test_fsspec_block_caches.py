@@ -1,7 +1,9 @@
 """A reader of blockcache, or with cache_type="mmap", returns only the bytes of its version."""
 
+import gc
 import gzip
 import pickle
+import weakref
 from unittest import mock
 
 import fsspec
@@ -78,6 +80,18 @@ def test_reader_fetches_each_block_once(file_system, cache, path):
             reader.seek(offset)
             assert reader.read(1) == FIRST_CONTENTS[offset:offset + 1]
     assert read_range.call_count == 2
+
+
+def test_unclosed_reader_frees_its_blocks_without_the_cyclic_collector(cache, path):
+    gc.disable()
+    try:
+        reader = cache.open(path)
+        assert reader.read() == FIRST_CONTENTS
+        block_cache = weakref.ref(reader.cache)
+        del reader
+        assert block_cache() is None
+    finally:
+        gc.enable()
 
 
 def test_pickled_reader_keeps_its_version_and_offset(file_system, cache, path):
