@@ -24,4 +24,7 @@ An ordinary migration passes: a shard opens no import while it has a stale copy,
 **Open.** The ids are still reissued. The directories still merge if the destination's is empty, unless it is a boundary and the other is the migrated directory itself. By a reading of the code, they also merge if the source creates its directory during the copy, or if the older one returns to the rolled-back shard before that reissues its id.
 And a split of a directory whose id another partition of its shard has would abort that shard's nodes.
 
-**Tests.** `ImportCollisionTest`, `ErasedMigrationTest.MigrationOfAReissuedIdIsRefused` and `MigrationToAnEmptyBoundaryWithItsIdIsRefused`. `KnownIssueEmptyDirectoryWithAReissuedIdStaysSeparate` is an expected failure.
+**A tester's find.** If the destination's directory is empty for one reissued id and has entries for a later one, the refusal aborts the import, which erases a file that a client has created in the first during the copy. Without the check, that file survived until a removal,
+and all such directories merged. Any other abort erased it before too. We kept the check, since the merge needs no concurrent create. In over 1,300 real migrations without a rollback, that tester saw no refusal.
+
+**Tests.** `ImportCollisionTest`, `ErasedMigrationTest.MigrationOfAReissuedIdIsRefused` and `MigrationToAnEmptyBoundaryWithItsIdIsRefused`. `KnownIssueEmptyDirectoryWithAReissuedIdStaysSeparate` and `KnownIssueAbortKeepsAFileThatWasCreatedDuringTheCopy` are expected failures.

@@ -1,6 +1,7 @@
 // Shard 9 has continued from a rollback, and migrates directories whose keys shard 1 may have.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "shard/state/apply_command.h"
 #include "shard/state/apply_write.h"
@@ -61,6 +62,12 @@ class ImportCollisionTest : public testing::Test {
     return ApplyImportChunk(state_, chunk).reply;
   }
 
+  void AbortImport(const pb::Intent& intent) {
+    pb::Resolve resolve;
+    *resolve.mutable_transaction() = intent.transaction();
+    ApplyResolve(state_, resolve);
+  }
+
   static bool IsRefused(const pb::ShardReply& reply) {
     return reply.outcome() == pb::ShardReply::FAILED &&
            static_cast<ErrorCode>(reply.error()) == ErrorCode::kExists;
@@ -90,12 +97,36 @@ TEST_F(ImportCollisionTest, AbortAfterARefusedChunkErasesOnlyTheStagedEntries) {
   EXPECT_TRUE(IsRefused(reply));
   EXPECT_THAT(reply.message(), testing::HasSubstr("subdirectory \"b\""));
 
-  pb::Resolve resolve;
-  *resolve.mutable_transaction() = intent.transaction();
-  ApplyResolve(state_, resolve);
+  AbortImport(intent);
   state_.name_space.store().Reclaim(1000);
   EXPECT_EQ(state_.name_space.tree().entry_count(), 2);
   EXPECT_FALSE(state_.name_space.store().IsEmpty({used_key_}));
+}
+
+TEST_F(ImportCollisionTest, ImportWaitsForAStaleCopyAndIsNotRefused) {
+  pb::Intent intent = MakeImport(kImportedRoot);
+  const uint64_t intent_id = ApplyPrepare(state_, intent).reply.id();
+  ASSERT_EQ(ApplyChunk(intent_id, 0, MakeBatch("a", kUnusedKey)).outcome(), pb::ShardReply::OK);
+  AbortImport(intent);
+
+  intent.mutable_transaction()->set_coordinator(8);
+  EXPECT_EQ(PrepareInline(intent, MakeBatch("a", kUnusedKey)).outcome(), pb::ShardReply::CONFLICT);
+  state_.name_space.store().Reclaim(1000);
+  EXPECT_EQ(PrepareInline(intent, MakeBatch("a", kUnusedKey)).outcome(), pb::ShardReply::OK);
+}
+
+// A known issue: the chunk is accepted while the local directory with its key is empty.
+TEST_F(ImportCollisionTest, KnownIssueAbortKeepsAFileThatWasCreatedDuringTheCopy) {
+  ApplyWrite(state_, {.operation = Operation::kDelete, .path = "/old/f", .write_id = MakeId(3)},
+             {});
+  const pb::Intent intent = MakeImport(kImportedRoot);
+  const uint64_t intent_id = ApplyPrepare(state_, intent).reply.id();
+  ASSERT_EQ(ApplyChunk(intent_id, 0, MakeBatch("a", used_key_)).outcome(), pb::ShardReply::OK);
+  ApplyWrite(state_, {.operation = Operation::kCreate, .path = "/old/g", .write_id = MakeId(4)},
+             {});
+  AbortImport(intent);
+  state_.name_space.store().Reclaim(1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(state_.name_space.store().IsEmpty({used_key_})), "IsEmpty");
 }
 
 TEST_F(ImportCollisionTest, ResentChunkIsAccepted) {
