@@ -63,7 +63,7 @@ Status ExportWriter::RecordStartTime(Session& session) {
   RIDGEWAY_ASSIGN_OR_RETURN(clock, FetchExportClock(session));
   // An import compares `mtime_ns` with release times, which are by the cluster's clock.
   const int64_t local_time_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
-  max_present_mtime_ns_ = clock.issue_time_ns.value_or(local_time_ns) + kMaxClockSkew / 1ns;
+  max_present_mtime_ns_ = clock.issue_time_ns.value_or(local_time_ns);
   struct stat output = {};
   if (fstat(STDOUT_FILENO, &output) != 0 || !S_ISREG(output.st_mode) || !clock.issue_time_ns)
     return Status();
@@ -80,8 +80,10 @@ Status ExportWriter::RecordStartTime(Session& session) {
 void ExportWriter::FormatEntry(std::string_view path, const Entry& entry,
                                std::string& output) const {
   AppendEntryJson(path, entry, EntryDetail::kImportable, output);
-  if (!entry.locations.empty() && entry.mtime_ns > max_present_mtime_ns_)
-    output.insert(output.end() - 1, kFutureMtimeMark);
+  if (!entry.locations.empty() && entry.mtime_ns > max_present_mtime_ns_) {
+    const bool is_near_future = entry.mtime_ns - kMaxClockSkew / 1ns <= max_present_mtime_ns_;
+    output.insert(output.size() - 1, is_near_future ? kNearFutureMtimeMark : kFutureMtimeMark);
+  }
   output += '\n';
 }
 

@@ -21,8 +21,9 @@ struct EntryRecord {
   uint64_t size = 0;
   std::optional<int64_t> mtime_ns;
   std::vector<Location> locations;
-  std::string attribute_block;    // As in a request. That of a backup may also have a seal.
-  bool had_future_mtime = false;  // See ExportMark.
+  std::string attribute_block;         // As in a request. That of a backup may also have a seal.
+  bool had_future_mtime = false;       // See ExportMark.
+  bool had_near_future_mtime = false;  // See kNearFutureMtimeMark.
 
   // Set only with ParseOptions::is_update.
   bool has_type = false;

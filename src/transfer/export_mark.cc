@@ -24,7 +24,9 @@ std::optional<ExportMark> ParseExportMark(std::string_view line) {
   if (!is_final && !line.ends_with(kContinuedRecordEnd)) return std::nullopt;
   line.remove_suffix(is_final ? kFinalRecordEnd.size() : kContinuedRecordEnd.size());
   line.remove_prefix(line.find_last_not_of("\t ") + 1);
-  ExportMark mark{.has_future_mtime = line.starts_with(kFutureMtimeMark)};
+  ExportMark mark;
+  mark.has_near_future_mtime = line.starts_with(kNearFutureMtimeMark);
+  mark.has_future_mtime = !mark.has_near_future_mtime && line.starts_with(kFutureMtimeMark);
   if (!is_final) return mark;
   uint64_t record_count = 0;
   for (const char digit : line) record_count = 2 * record_count + (digit == '\t' ? 1 : 0);

@@ -13,7 +13,11 @@ namespace ridgeway {
 
 // Precedes that white space for a file whose `mtime_ns` is later than the export. A copy of the
 // export has no date, so an import could otherwise take that time for a write once it has passed.
-inline constexpr char kFutureMtimeMark = ' ';
+inline constexpr std::string_view kFutureMtimeMark = " ";
+
+// Replaces that mark if the `mtime_ns` is at most kMaxClockSkew later than the export. A node whose
+// clock is ahead gives such a time to a file that was just written.
+inline constexpr std::string_view kNearFutureMtimeMark = "  ";
 
 // Replaces the closing brace of each record but the last.
 inline constexpr std::string_view kContinuedRecordEnd = "\t}";
@@ -23,6 +27,7 @@ std::string FormatFinalRecordEnd(uint64_t record_count);
 
 struct ExportMark {
   bool has_future_mtime = false;
+  bool has_near_future_mtime = false;
   std::optional<uint64_t> final_record_count;  // Absent for kContinuedRecordEnd.
 };
 

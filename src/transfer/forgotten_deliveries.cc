@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
+#include "runtime/cluster_time.h"
 #include "transfer/export_mtime.h"
 
 namespace ridgeway {
@@ -79,8 +80,11 @@ bool MayHaveForgottenLocation(const EntryRecord& record, const ImportOptions& op
   // An mtime that is later than the export itself is not the time of a write.
   const bool has_future_mtime =
       is_export_line && (record.had_future_mtime || record.mtime_ns > options.input_time_ns);
-  return options.forgotten_release_time_ns && !record.locations.empty() && !record.if_version &&
-         (has_future_mtime || record.mtime_ns <= options.forgotten_release_time_ns);
+  if (!options.forgotten_release_time_ns || record.locations.empty() || record.if_version)
+    return false;
+  // Such a file may have been released up to kMaxClockSkew before its mtime.
+  const int64_t margin_ns = record.had_near_future_mtime ? kMaxClockSkew / 1ns : 0;
+  return has_future_mtime || record.mtime_ns <= *options.forgotten_release_time_ns + margin_ns;
 }
 
 Status MakeForgottenLocationError(const EntryRecord& record, const ImportOptions& options) {

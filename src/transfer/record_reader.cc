@@ -89,7 +89,9 @@ std::vector<RecordReader::Outcome> RecordReader::ParseBlock(Block block,
                           .ends_input = !parser->CanContinue()});
       if (outcomes.back().ends_input) return outcomes;
     } else if (std::optional<EntryRecord>& record = *result) {
-      record->had_future_mtime = ParseExportMark(line).value_or(ExportMark()).has_future_mtime;
+      const ExportMark mark = ParseExportMark(line).value_or(ExportMark());
+      record->had_future_mtime = mark.has_future_mtime;
+      record->had_near_future_mtime = mark.has_near_future_mtime;
       outcomes.push_back(
           {.line_number = line_number,
            .record = std::move(*record),
@@ -128,6 +130,7 @@ void RecordReader::StartNextBlock() {
       const bool is_continued = mark && !mark->final_record_count;
       has_continued_line_ |= is_continued;
       has_final_line_ |= !is_continued;
+      has_unmarked_line_ |= !mark;
       if (mark) missing_export_line_count_ += mark->final_record_count.value_or(0) - 1;
     }
     block.text.append(*line);

@@ -42,10 +42,10 @@ class RecordReader {
   // After the end of the input: true if it has lines of an export, but not that export's last one.
   bool IsTruncatedExport() const { return has_continued_line_ && !has_final_line_; }
 
-  // After the end of the input: true if its last line is that of an export, and it has as many
-  // lines of exports as their last lines state.
+  // After the end of the input: true if its last line is that of an export, and it has only lines
+  // of exports, as many as their last lines state.
   bool IsCompleteExport() const {
-    return ends_with_final_record_ && missing_export_line_count_ == 0;
+    return ends_with_final_record_ && !has_unmarked_line_ && missing_export_line_count_ == 0;
   }
 
   // After the end of the input: true if an export has written some of its lines.
@@ -83,6 +83,7 @@ class RecordReader {
   bool at_end_of_input_ = false;
   bool has_continued_line_ = false;  // See export_mark.h.
   bool has_final_line_ = false;
+  bool has_unmarked_line_ = false;
   bool ends_with_final_record_ = false;
   uint64_t missing_export_line_count_ = 0;  // Modulo 2^64, since a count follows its lines.
   Status input_error_;                      // Reported after the last block.

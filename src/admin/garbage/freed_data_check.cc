@@ -52,6 +52,21 @@ Status CheckSettingsAreKnown(const pb::GarbagePositions& positions, uint64_t lat
       lost_record));
 }
 
+// A restore with --path records that its backup's cluster may have freed data, but not that
+// cluster's settings. The backup's own time and what it has inherited are no evidence against it.
+Status CheckLaterSettingsAreKnown(const pb::GarbagePositions& positions,
+                                  const GarbageReplies& queues) {
+  const bool has_restored_later_backup =
+      GetInheritedDeliveries(queues).release_time_us() >
+      std::max(positions.wall_time_us(), positions.inherited_release_time_us());
+  const uint64_t inherited_version = GetNewestSettings(queues).inherited_version();
+  const bool has_later_settings =
+      inherited_version != 0 && inherited_version >= positions.settings().version();
+  if (!has_restored_later_backup || has_later_settings) return {};
+  return MakeRefusal(
+      "this cluster has restored a later backup without its garbage settings, as with --path");
+}
+
 // A file of the backup releases its locations after the backup's position.
 Status CheckNothingWasDelivered(const pb::GarbagePositions& positions, const GarbageReplies& queues,
                                 bool is_same_cluster) {
@@ -148,6 +163,7 @@ Status CheckNoDataWasFreed(const pb::GarbagePositions& positions, const GarbageR
 Status CheckAgeInOtherCluster(const pb::GarbagePositions& positions, const GarbageReplies& queues) {
   if (positions.settings().enabled())
     RIDGEWAY_RETURN_IF_ERROR(CheckAge(positions, queues, positions.settings().delay_s()));
+  RIDGEWAY_RETURN_IF_ERROR(CheckLaterSettingsAreKnown(positions, queues));
   const pb::GarbageSettings settings = GetNewestSettings(queues);
   if (settings.inherited_version() <= positions.settings().version()) return {};
   RIDGEWAY_RETURN_IF_ERROR(CheckAge(positions, queues, settings.inherited_delay_s()));

@@ -194,3 +194,59 @@ def test_restore_fails_if_the_backup_passes_its_delay_meanwhile(create_cluster, 
     assert "/file" in restored.export_entries()
     assert restored.run_json("garbage", "status")["suspensions"] == []
     restored.run("restore", tmp_path / "backup", "--merge", "--accept-freed-data")
+
+
+def back_up_before_and_after_delivery(source, tmp_path, older_delay_s):
+    """Writes the backup `older`, frees /removed/2 at a delay of 0, and writes the backup `later`.
+
+    The queue is off at `older` if `older_delay_s` is None. The delay of `later` is 3600 s.
+    """
+    if older_delay_s is not None:
+        source.run("garbage", "enable", "--delay", older_delay_s)
+    with ridgeway.Client(source.config_path, timeout=60) as client:
+        create_files(client, "/kept", [1])
+        create_files(client, "/removed", [2])
+        source.run("backup", tmp_path / "older")
+        source.run("garbage", "enable", "--delay", 0)
+        client.delete("/removed/2")
+        assert drain_garbage(source, client) == [2]
+    source.run("garbage", "enable", "--delay", 3600)
+    source.run("backup", tmp_path / "later")
+
+
+@pytest.mark.parametrize("older_delay_s", [None, 86400])
+def test_older_backup_is_refused_after_a_path_of_a_later_one(create_cluster, tmp_path,
+                                                             older_delay_s):
+    source, restored = create_cluster(node_count=1), create_cluster(node_count=1)
+    back_up_before_and_after_delivery(source, tmp_path, older_delay_s)
+    restored.run("restore", tmp_path / "later", "--path", "/kept")
+    for arguments in [["--path", "/removed"], ["--merge"]]:
+        result = restored.run("restore", tmp_path / "older", *arguments, expected_status=1)
+        assert "may have been freed" in result.stderr
+    assert "/removed/2" not in restored.export_entries()
+    for arguments in [["--path", "/kept", "--merge"], ["--path", "/removed"], ["--merge"]]:
+        restored.run("restore", tmp_path / "later", *arguments)
+    restored.run("restore", tmp_path / "older", "--merge", "--accept-freed-data")
+    assert "/removed/2" in restored.export_entries()
+
+
+def test_older_backup_within_the_delay_is_accepted_after_a_whole_restore(create_cluster, tmp_path):
+    source, restored = create_cluster(node_count=1), create_cluster(node_count=1)
+    source.run("garbage", "enable", "--delay", 3600)
+    source.run("create", "/deleted", "--location", "7:1")
+    source.run("backup", tmp_path / "older")
+    source.run("rm", "/deleted")
+    source.run("backup", tmp_path / "later")
+    restored.run("restore", tmp_path / "later")
+    restored.run("restore", tmp_path / "older", "--path", "/deleted")
+    assert "/deleted" in restored.export_entries()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="--path records no garbage settings")
+def test_restored_backup_is_refused_after_a_path_of_a_later_one(create_cluster, tmp_path):
+    source, restored = create_cluster(node_count=1), create_cluster(node_count=1)
+    with convert_setup_assertions():
+        back_up_before_and_after_delivery(source, tmp_path, older_delay_s=86400)
+        restored.run("restore", tmp_path / "older")
+        restored.run("restore", tmp_path / "later", "--path", "/kept", "--merge")
+    restored.run("restore", tmp_path / "older", "--merge", expected_status=1)

@@ -10,6 +10,7 @@ import time
 import pytest
 import ridgeway
 
+from expected_failure import convert_setup_assertions
 from local_cluster import get_clock_environment, get_program_path, run_program
 from test_export_to_file import start_export
 from test_garbage import create_files, drain_garbage
@@ -277,3 +278,36 @@ def test_import_refuses_a_recent_copy_of_an_outdated_listing(cluster, tmp_path):
     copy_path = tmp_path / "copy.jsonl"
     copy_path.write_text(format_line("/freed/1", 1))
     cluster.run("import", copy_path, expected_status=1)
+
+
+def test_import_refuses_a_copied_line_whose_mtime_was_in_the_near_future(create_cluster, tmp_path):
+    """The refusal is also expected if the export or the release comes after the `mtime_ns`."""
+    cluster = create_cluster(node_count=1)
+    cluster.run("garbage", "enable", "--delay", 0)
+    copy_path = tmp_path / "copy.jsonl"
+    later_paths = [f"/later{index}" for index in range(40)]
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        for index, path in enumerate(later_paths):
+            client.create(path, locations=[(8, 1000 * index + offset) for offset in range(1000)])
+        client.mkdir("/data")
+        client.create("/data/file", locations=[(7, 99_999)],
+                      mtime_ns=time.time_ns() + 1_990_000_000)  # Within kMaxClockSkew.
+        copy_path.write_text(cluster.run("export", "/data").stdout)
+        client.delete("/data/file")
+        client.delete_many(later_paths)
+        assert 99_999 in drain_garbage(cluster, client)
+    os.utime(copy_path, (time.time() + 60,) * 2)  # As for a copy after the file's mtime.
+    assert "may have been freed" in cluster.run("import", copy_path, expected_status=1).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a temporary owner has no version")
+def test_old_input_with_versions_exchanges_locations(cluster, tmp_path):
+    input_path = tmp_path / "exchange.jsonl"
+    with convert_setup_assertions(), ridgeway.Client(cluster.config_path, timeout=60) as client:
+        create_files(client, "/data", [3, 4])
+        input_path.write_text("".join(
+            format_line(path, object_id, version=client.lookup(path).version)
+            for path, object_id in [("/data/3", 4), ("/data/4", 3)]))
+    os.utime(input_path, (1000, 1000))
+    cluster.run("import", input_path, "--update")
+    assert cluster.export_entries()["/data/3"]["locations"] == [{"server": 7, "object": 4}]

@@ -252,3 +252,29 @@ def test_mirror_accepts_sorted_and_concatenated_exports(cluster, client):
         client.create("/m/obsolete")
         cluster.run("import", "-", "--mirror", "/m", stdin="".join(input_lines).encode())
         assert "/m/obsolete" not in cluster.export_entries()
+
+
+def test_mirror_removes_nothing_for_a_listing_before_an_export(cluster, client):
+    create_files(client, "/m/e", [20, 21])
+    listing = [json.dumps(json.loads(line)) + "\n"
+               for line in cluster.run("export", "/m/d").stdout.splitlines()]
+    export_lines = cluster.run("export", "/m/e").stdout.splitlines(keepends=True)
+    entries = dict(client.walk("/m"))
+    lines = listing[:-1] + export_lines
+    mirror = ["import", "-", "--mirror", "/m"]
+    result = cluster.run(*mirror, stdin="".join(lines).encode(), expected_status=1)
+    assert "--expected-count" in result.stderr
+    assert dict(client.walk("/m")) == entries
+    cluster.run(*mirror, "--expected-count", len(lines), stdin="".join(lines).encode())
+    assert set(entries) - set(dict(client.walk("/m"))) == {json.loads(listing[-1])["path"]}
+
+
+def test_mirror_accepts_exports_with_byte_order_marks_crlf_and_empty_lines(cluster, client):
+    create_files(client, "/m/e", [20, 21])
+    exports = [cluster.run("export", path).stdout for path in ["/m/d", "/m/e"]]
+    for prefix, terminator in [("\ufeff", "\n"), ("", "\r\n"), ("\n", "\n\n"),
+                               ("\ufeff\r\n", "\r\n \t\r\n")]:
+        client.create("/m/obsolete")
+        text = "".join(prefix + export.replace("\n", terminator) for export in exports)
+        cluster.run("import", "-", "--mirror", "/m", stdin=text.encode())
+        assert "/m/obsolete" not in cluster.export_entries()

@@ -85,5 +85,31 @@ TEST_F(FreedDataCheckTest, RecoveryAfterUnknownSettingsIsNoEvidence) {
   EXPECT_THAT(GetRefusal(/*is_same_cluster=*/true), HasSubstr("recovered shard"));
 }
 
+TEST_F(FreedDataCheckTest, LaterInheritedDeliveriesNeedInheritedSettings) {
+  EnableQueue(100);
+  EnableQueue(100);
+  TakeBackup();
+  settings().Clear();
+  pb::InheritedDeliveries& deliveries = *queue_.mutable_header()->mutable_inherited_deliveries();
+  deliveries.set_release_time_us(positions_.wall_time_us());
+  EXPECT_EQ(GetRefusal(/*is_same_cluster=*/false), "");
+  deliveries.set_release_time_us(positions_.wall_time_us() + 1);
+  EXPECT_EQ(GetRefusal(/*is_same_cluster=*/true), "");
+  EXPECT_THAT(GetRefusal(/*is_same_cluster=*/false), HasSubstr("later backup"));
+  settings().set_version(1);
+  settings().set_inherited_version(1);
+  EXPECT_THAT(GetRefusal(/*is_same_cluster=*/false), HasSubstr("later backup"));
+  settings().set_version(2);
+  settings().set_inherited_version(2);
+  EXPECT_EQ(GetRefusal(/*is_same_cluster=*/false), "");
+}
+
+TEST_F(FreedDataCheckTest, AcceptsTheDeliveriesThatTheBackupHasInherited) {
+  queue_.mutable_header()->mutable_inherited_deliveries()->set_release_time_us(
+      queue_.wall_time_us() + 1);
+  TakeBackup();
+  EXPECT_EQ(GetRefusal(/*is_same_cluster=*/false), "");
+}
+
 }  // namespace
 }  // namespace ridgeway
