@@ -16,18 +16,18 @@ FILE_COUNT = 100_000
 BATCH_FILE_COUNT = 4096
 
 
-def copy_missing_file(cluster, backup_path):
+def copy_missing_file(cluster, backup_path, names=range(FILE_COUNT)):
     """Restores to /copy a file that the stopped restore has yet to create, and returns its path.
 
     The order of a backup's files is random.
     """
-    for number in range(FILE_COUNT):
-        path = f"/team/data/{number}"
+    for attempt_index, name in enumerate(names):
+        path = f"/team/data/{name}"
         result = cluster.run("restore", backup_path, "--path", path, "--to", "/copy",
                              expected_status=None)
         if result.returncode == 0:
             return path
-        assert f'belongs to "{path}"' in result.stderr and number < 50, result.stderr
+        assert f'belongs to "{path}"' in result.stderr and attempt_index < 50, result.stderr
 
 
 def run_overlapping_restores(create_cluster, backup_path, deletes_copy):
@@ -137,10 +137,11 @@ def test_killed_restore_keeps_its_copy_of_a_restored_file(create_cluster, tmp_pa
     try:
         existing_names = {entry.name for entry in client.list("/team/data")}
         ordered_names = source.run("ls", "/team/data").stdout.split()
-        name = next(name for name in ordered_names[FILE_COUNT // 2:] if name not in existing_names)
-        cluster.run("restore", tmp_path / "backup", "--path", f"/team/data/{name}", "--to", "/copy")
+        names = [name for name in ordered_names[FILE_COUNT // 2:] if name not in existing_names]
+        # The node may apply a batch of the stopped restore after the listing.
+        path = copy_missing_file(cluster, tmp_path / "backup", names)
         process.send_signal(signal.SIGCONT)
-        while not has_entry(client, f"/team/data/{name}"):
+        while not has_entry(client, path):
             assert process.poll() is None
     finally:
         process.kill()
