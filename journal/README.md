@@ -454,6 +454,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A migration waited for its stream to drain](bugs/migration-waits-for-empty-stream.md)
 - [A mirror took the end of an export for the whole](bugs/mirror-of-a-filtered-export.md)
 - [A mirror removed more than its limit, and trusted a truncated listing](bugs/mirror-removes-more-than-its-plan.md)
+- [A mirror took a truncated listing for complete if an export followed it](bugs/mirror-trusts-a-listing-before-an-export.md)
 - [A replica whose state differed kept serving](bugs/mismatched-replica-keeps-serving.md)
 - [A client joined the fragments of two replies](bugs/mixed-replies.md)
 - [A mount failed for ever after a restore](bugs/mount-after-restore.md)
@@ -494,6 +495,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The controller moved shards onto their diverged replicas](bugs/moves-onto-diverged-replicas.md)
 - [`find --name` matched bytes, and three tables escaped names in pipes](bugs/names-in-commands.md)
 - [The exemptions of the combination checkers, narrowed](bugs/narrowed-checker-exemptions.md)
+- [An `mtime_ns` under 2 s after the export counted as the time of a write](bugs/near-future-mtime-counts-as-a-write.md)
 - [Transactions below a path starved its rename, `du` and every backup](bugs/nested-transactions-starve-a-cut.md)
 - [New clients, a job's start and a checkpoint miss P5](bugs/new-clients-miss-isolation.md)
 - [A new replica as leader delayed the expiry of the trash](bugs/new-replica-delays-expiry.md)
@@ -507,6 +509,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [An offline shard raised no alert](bugs/offline-shard-is-healthy.md)
 - [A rename of release 0.2.0 returned the locations of a shared file](bugs/old-rename-returns-shared-locations.md)
 - [The `restore` of 0.3.0 failed for a backup of feature version 7](bugs/old-restore-fails-on-new-settings.md)
+- [`import --update` refuses an exchange of locations in an old input with versions](bugs/old-versioned-exchange-is-refused.md)
+- [After `restore --path` of a later backup, an older one restored freed data](bugs/older-backup-after-a-path-restore.md)
 - [One clock, or an outage, expired the trash and the garbage delay early](bugs/one-clock-expired-data.md)
 - [One clock ended the delay of garbage from before the upgrade](bugs/one-clock-expired-upgraded-garbage.md)
 - [One host counted as two clocks](bugs/one-host-counted-as-two-clocks.md)
@@ -706,6 +710,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A writer that was suspended inside `close` published a freed object](bugs/suspended-writer-publishes-freed-object.md)
 - [A sweep and a verification dropped each other's entry](bugs/sweep-and-verification-drop-each-other.md)
 - [Assumptions that the manuals of Linux and OpenSSL contradict](bugs/system-call-assumptions.md)
+- [A test of concurrent restores chose a file that the stopped restore had already sent](bugs/test-copies-a-file-of-a-pending-batch.md)
 - [The cluster tests used up their port ranges](bugs/test-ports-in-time-wait.md)
 - [Tests raced with the restore or mirror that they stop](bugs/tests-race-with-a-running-command.md)
 - [A node aborted at a limit on threads](bugs/thread-limit.md)
