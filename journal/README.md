@@ -336,7 +336,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A process with an open writer of an S3 store never exited](bugs/fsspec-exit-hangs.md)
 - [A writer ignored what the callbacks of an `ExitStack` did](bugs/fsspec-exit-stack-exception.md)
 - [A failed tarfile block replaced a good file](bugs/fsspec-failed-tar-block.md)
-- [`filecache` with `check_files=True` served a write that was rolled back](bugs/fsspec-filecache-rolled-back-write.md)
+- [`filecache` with `check_files=True` serves a write that was rolled back](bugs/fsspec-filecache-rolled-back-write.md)
 - [A forked child corrupted the object that its parent was writing](bugs/fsspec-forked-writer.md)
 - [Each unpickled file system leaked a client](bugs/fsspec-instance-cache.md)
 - [An interrupted close deleted the object of a live file](bugs/fsspec-interrupted-close.md)
@@ -445,6 +445,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Event loops waited for threads of a lower priority, and for jemalloc's](bugs/loop-waits-for-background-threads.md)
 - [A node without its identity discarded an intact log](bugs/lost-identity.md)
 - [The manual contradicted itself and the code](bugs/manual-contradicts-itself.md)
+- [The manual omitted that a seal raises a directory's version](bugs/manual-omits-the-version-of-a-seal.md)
 - [The memory alert did not fire on small nodes](bugs/memory-alert-on-small-nodes.md)
 - [Plain use took nodes above their memory limit](bugs/memory-outside-the-account.md)
 - [A test's set-up waited for a snapshot that a bulk load defers](bugs/memory-test-waits-for-a-deferred-snapshot.md)

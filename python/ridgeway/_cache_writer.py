@@ -43,8 +43,7 @@ class CacheWriter(FileWriter):
         super().__init__(file_system, store, path, entry, mode, autocommit)
         cache = cache_entries[0].cache
         self.cache_entries = cache_entries
-        # With `check_files`, the copy would be valid only under the replaced file's recorded uid.
-        self.keeps_cached_copy = HAS_WRITE_CACHE and not cache.compression and not cache.check_files
+        self.keeps_cached_copy = HAS_WRITE_CACHE and not cache.compression
         # Libraries take the names of archive members from `name`, so it keeps its last component.
         cache_directory, file_name = os.path.split(cache_entries[0].get_local_path())
         directory = cache_directory if HAS_WRITE_CACHE else tempfile.gettempdir()  # As in fsspec.

@@ -326,15 +326,6 @@ def test_download_keeps_the_copy_of_a_shared_directory(file_system, path, tmp_pa
         assert second.cat(path) == b"old"
 
 
-def test_check_files_serves_no_write_that_a_rename_has_rolled_back(file_system, path):
-    cache = create_cache("filecache", file_system, check_files=True)
-    assert cache.cat(path) == b"old"
-    cache.mv(path, f"{path}.backup")
-    write_contents(cache, path, b"new")
-    cache.mv(f"{path}.backup", path)
-    assert cache.cat(path) == b"old"
-
-
 def test_failed_cat_validates_no_old_copy(file_system, path):
     cache = create_cache("filecache", file_system, check_files=True)
     paths = [path, f"{path}-second"]

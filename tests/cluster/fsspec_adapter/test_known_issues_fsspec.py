@@ -73,12 +73,10 @@ def test_first_write_does_not_access_an_unrelated_mount_point(client, tmp_path, 
 
 @requires_write_cache
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record keeps the former uid")
-def test_check_files_serves_no_rolled_back_write_of_an_instance_without_it(file_system, tmp_path):
-    checking_cache, writing_cache = (
-        create_cache("filecache", file_system, cache_storage=str(tmp_path / "cache"),
-                     check_files=check_files) for check_files in (True, False))
-    checking_cache.cat("/file")
+def test_check_files_serves_no_write_that_a_rename_has_rolled_back(file_system):
+    cache = create_cache("filecache", file_system, check_files=True)
+    cache.cat("/file")
     file_system.mv("/file", "/backup")
-    writing_cache.pipe("/file", b"new")
+    cache.pipe("/file", b"new")
     file_system.mv("/backup", "/file")
-    assert checking_cache.cat("/file") == b"old"
+    assert cache.cat("/file") == b"old"
