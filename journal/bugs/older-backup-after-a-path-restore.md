@@ -14,4 +14,7 @@
 
 **Still open.** If a whole restore has recorded settings that are at least as new as the older backup's, a `--path` of a still later backup with a lower delay goes unnoticed. The inherited time does not show which restore has set it. Below feature version 7, no time is recorded.
 
+A model as tester showed that the exception compares the settings versions of different clusters, so a whole restore of a third cluster's backup also lets the older one pass, as it did before the fix. The header does not name the cluster of its inherited settings.
+It also showed three harmless whole restores that are now refused: a third cluster's older backup with a higher settings version, the latest backup after a forced `--path` of an expired one, and a chained cluster's older backup. We kept the fix, since a refusal loses nothing.
+
 **Tests.** `test_older_backup_is_refused_after_a_path_of_a_later_one`, `test_older_backup_within_the_delay_is_accepted_after_a_whole_restore`, `FreedDataCheckTest.LaterInheritedDeliveriesNeedInheritedSettings` and `AcceptsTheDeliveriesThatTheBackupHasInherited`. `test_restored_backup_is_refused_after_a_path_of_a_later_one` is expected to fail.

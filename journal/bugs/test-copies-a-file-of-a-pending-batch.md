@@ -7,3 +7,4 @@
 **Cause.** By a reading of the test: the node can apply a batch of the stopped restore after that listing.
 
 **Fix.** The test uses `copy_missing_file`, as its neighbours do, which tries the next name after that refusal. Its assertions are unchanged.
+The first version tried adjacent names. A model as tester measured that 84% of the pending names have 50 pending successors, and none with a stride of 500, which the test now uses.

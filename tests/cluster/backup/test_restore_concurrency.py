@@ -138,8 +138,9 @@ def test_killed_restore_keeps_its_copy_of_a_restored_file(create_cluster, tmp_pa
         existing_names = {entry.name for entry in client.list("/team/data")}
         ordered_names = source.run("ls", "/team/data").stdout.split()
         names = [name for name in ordered_names[FILE_COUNT // 2:] if name not in existing_names]
-        # The node may apply a batch of the stopped restore after the listing.
-        path = copy_missing_file(cluster, tmp_path / "backup", names)
+        # The node may apply a batch of the stopped restore after the listing. A batch has adjacent
+        # names, so the candidates are far apart.
+        path = copy_missing_file(cluster, tmp_path / "backup", names[::500])
         process.send_signal(signal.SIGCONT)
         while not has_entry(client, path):
             assert process.poll() is None
