@@ -698,6 +698,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [One node's stale map hid a shard](bugs/stale-shard-count.md)
 - [Leaders resent 4 MiB at each heartbeat to a stalled follower](bugs/stalled-follower-resends.md)
 - [The blocks of a failed snapshot transfer blocked a rebuild for a minute](bugs/stalled-reception-blocks-a-rebuild.md)
+- [A shard had no leader for a minute after a snapshot's sender had failed](bugs/stalled-repair-leaves-no-leader.md)
 - [A standby refuses the exports of its source, and `restore --path` inherited nothing](bugs/standby-refuses-its-source.md)
 - [A start loaded another cluster's snapshot](bugs/start-loads-a-foreign-snapshot.md)
 - [A dead and a starved replica left a shard without a leader](bugs/starved-follower-ends-leadership.md)

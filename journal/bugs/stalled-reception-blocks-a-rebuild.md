@@ -8,6 +8,8 @@
 
 **Fix.** An offer that is refused for memory cancels a reception with a loader if no block has arrived for 2 s. An accepted offer would replace it at that time too. The next measurement then admits the following offer.
 
-**Cost.** If the former sender was only paused, its transfer is lost.
+A second tester made the trigger reliable by pausing the receiver during 3,000 creates: 61 s and 239 refusals before, and 2.8 to 5.9 s with one or two refusals in six runs after. Our own first three runs had no refusal, and so showed nothing.
+
+**Cost.** If the former sender was only paused, its transfer is lost. If the state has outgrown the node meanwhile, a damaged snapshot file then stays unrepaired until the node has more memory.
 
 **Test.** `SnapshotReceptionTest.StalledReceptionFreesItsMemoryForARefusedOffer`.

@@ -410,7 +410,9 @@ void ReplicaSnapshots::CancelObsoleteTransfers() {
 void ReplicaSnapshots::RequestSnapshotIfDue() {
   if (!state_.conditions.needs_snapshot || state_.HasDiverged()) return;
   const TimePoint now = host_.loop.Now();
-  if (state_.leader != kNoNode || !store_.IsIdle()) request_time_ = now;
+  const bool has_stalled_reception =
+      store_.FindIncomingHeader() != nullptr && store_.IsReceptionStalled(kReceptionTimeoutCount);
+  if (state_.leader != kNoNode || (!store_.IsIdle() && !has_stalled_reception)) request_time_ = now;
   if (now < request_time_ + host_.options.election_timeout) return;
   request_time_ = now;
   // One member at a time, since each transfer cancels the one before.

@@ -38,5 +38,23 @@ TEST_F(SnapshotRepairTest, OneIntactSnapshotRepairsBothOthers) {
   for (const NodeId node : {1, 2, 3}) EXPECT_TRUE(cluster.ConfirmRead(node, kGroup));
 }
 
+using InterruptedSnapshotRepairTest = HostTest;
+
+TEST_F(InterruptedSnapshotRepairTest, ReplicaAsksAnotherPeerAfterItsSenderHasFailed) {
+  WriteUntilCompacted();
+  cluster.GetMachine(3).Kill();
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 5));
+  cluster.GetMachine(2).Kill();
+  ASSERT_TRUE(GetDisk(2).FlipRandomBit("snapshot-"));
+  constexpr uint64_t kStateBytes = 1 << 20;
+  cluster.FindStateMachine(1, kGroup)->SetEstimatedBytes(kStateBytes);
+  StartNode(2);
+  ASSERT_TRUE(cluster.GetSimulator().RunUntil(
+      [&] { return cluster.FindHost(2)->GetReservedStateBytes() == kStateBytes; }, 5s));
+  cluster.GetMachine(1).Kill();
+  StartNode(3);
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 10s));
+}
+
 }  // namespace
 }  // namespace ridgeway::raft

@@ -1,0 +1,11 @@
+# A shard had no leader for a minute after a snapshot's sender had failed
+
+**Found by** a model as tester of `stalled-reception-blocks-a-rebuild.md`. The bug is older than that fix.
+
+**How it showed.** A replica with a damaged snapshot was receiving a new one when the sender failed. The third replica had a shorter log, so neither could lead. The shard had no leader for 61 s instead of 1.9 s.
+
+**Cause.** Without a leader, such a replica asks its peers for a snapshot, but not during a reception, and the abandoned one lasted until its timeout of 60 s.
+
+**Fix.** It also asks once no block has arrived for 2 s, which is when a leader's offer would replace the reception.
+
+**Test.** `InterruptedSnapshotRepairTest.ReplicaAsksAnotherPeerAfterItsSenderHasFailed`.
