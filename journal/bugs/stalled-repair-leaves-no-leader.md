@@ -8,4 +8,7 @@
 
 **Fix.** It also asks once no block has arrived for 2 s, which is when a leader's offer would replace the reception.
 
-**Test.** `InterruptedSnapshotRepairTest.ReplicaAsksAnotherPeerAfterItsSenderHasFailed`.
+**What the fix broke.** With two live senders and repeated gaps of over 2 s, each request restarted the transfer. A model as tester measured 17 to over 57 s without a leader, against 13 s before, with five replicas and repeated outages of 3 s.
+Each such request now doubles the gap that counts as a stall, until the replica has its state. After five of them, only the reception's own timeout applies, as before the fix.
+
+**Tests.** `InterruptedSnapshotRepairTest`, and `SlowSnapshotRepairTest`, which fails without the doubling.

@@ -408,13 +408,18 @@ void ReplicaSnapshots::CancelObsoleteTransfers() {
 
 // A replica without its state cannot lead, and its log may be too long for any other candidate.
 void ReplicaSnapshots::RequestSnapshotIfDue() {
+  if (!state_.conditions.needs_snapshot) stall_timeout_factor_ = 1;
   if (!state_.conditions.needs_snapshot || state_.HasDiverged()) return;
   const TimePoint now = host_.loop.Now();
   const bool has_stalled_reception =
-      store_.FindIncomingHeader() != nullptr && store_.IsReceptionStalled(kReceptionTimeoutCount);
+      store_.FindIncomingHeader() != nullptr &&
+      store_.IsReceptionStalled(stall_timeout_factor_ * kReceptionTimeoutCount);
   if (state_.leader != kNoNode || (!store_.IsIdle() && !has_stalled_reception)) request_time_ = now;
   if (now < request_time_ + host_.options.election_timeout) return;
   request_time_ = now;
+  // Slow senders would otherwise cancel each other for ever. SnapshotStore::Tick ends a reception
+  // after kSnapshotProgressTimeoutCount, which bounds the factor.
+  if (has_stalled_reception) stall_timeout_factor_ *= 2;
   // One member at a time, since each transfer cancels the one before.
   std::vector<NodeId> peers = ListMembers(state_.GetMembership());
   std::erase(peers, state_.self);

@@ -162,6 +162,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   Duration faulty_time_{};  // The ticks for which this follower's node has avoided leaderships.
   TimePoint request_time_;  // When a snapshot was last requested, or was expected without that.
   size_t request_count_ = 0;
+  int stall_timeout_factor_ = 1;  // Doubles with each request during a stalled reception.
   std::optional<SnapshotHeader> file_header_;  // Of an intact file.
   std::set<NodeId> file_recipients_;           // Their last transfer pinned too much memory.
 

@@ -56,5 +56,31 @@ TEST_F(InterruptedSnapshotRepairTest, ReplicaAsksAnotherPeerAfterItsSenderHasFai
   EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 10s));
 }
 
+// One of CheckedMachine's blocks in 2.7 s, so the reception counts as stalled after each of them.
+Options MakeStallingTransferOptions() {
+  Options options = MakeSmallLogOptions();
+  options.snapshot_bytes_per_second = 3;
+  return options;
+}
+
+class SlowSnapshotRepairTest : public HostTest {
+ protected:
+  SlowSnapshotRepairTest() : HostTest(MakeStallingTransferOptions()) {}
+};
+
+TEST_F(SlowSnapshotRepairTest, TwoSendersDoNotCancelEachOtherForEver) {
+  WriteUntilCompacted();
+  for (const NodeId node : {2, 3}) cluster.GetMachine(node).Kill();
+  ASSERT_TRUE(cluster.FindStateMachine(1, kGroup)->Propose(cluster.MakeCommand()));
+  RunFor(100ms);  // Node 1 stores the longest log.
+  cluster.GetMachine(1).Kill();
+  ASSERT_TRUE(GetDisk(1).FlipRandomBit("snapshot-"));
+  cluster.GetNetwork().BlockOneWay(cluster.GetAddress(2), cluster.GetAddress(3));
+  cluster.GetNetwork().BlockOneWay(cluster.GetAddress(3), cluster.GetAddress(2));
+  for (const NodeId node : {1, 2, 3}) StartNode(node);
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 90s));
+  EXPECT_EQ(cluster.FindLeader(kGroup), 1);
+}
+
 }  // namespace
 }  // namespace ridgeway::raft
