@@ -1,5 +1,7 @@
 // The repair of a damaged snapshot in a group that has no leader.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/raft/host_fixture.h"
 
 namespace ridgeway::raft {
@@ -38,22 +40,37 @@ TEST_F(SnapshotRepairTest, OneIntactSnapshotRepairsBothOthers) {
   for (const NodeId node : {1, 2, 3}) EXPECT_TRUE(cluster.ConfirmRead(node, kGroup));
 }
 
-using InterruptedSnapshotRepairTest = HostTest;
+class InterruptedSnapshotRepairTest : public HostTest {
+ protected:
+  // Leaves only node 2 running, with the start of a snapshot. Node 3 has a shorter log.
+  void SetUp() override {
+    HostTest::SetUp();
+    WriteUntilCompacted();
+    cluster.GetMachine(3).Kill();
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, 5));
+    cluster.GetMachine(2).Kill();
+    ASSERT_TRUE(GetDisk(2).FlipRandomBit("snapshot-"));
+    constexpr uint64_t kStateBytes = 1 << 20;
+    cluster.FindStateMachine(1, kGroup)->SetEstimatedBytes(kStateBytes);
+    StartNode(2);
+    ASSERT_TRUE(cluster.GetSimulator().RunUntil(
+        [&] { return cluster.FindHost(2)->GetReservedStateBytes() == kStateBytes; }, 5s));
+    cluster.GetMachine(1).Kill();
+  }
+};
 
 TEST_F(InterruptedSnapshotRepairTest, ReplicaAsksAnotherPeerAfterItsSenderHasFailed) {
-  WriteUntilCompacted();
-  cluster.GetMachine(3).Kill();
-  ASSERT_TRUE(cluster.CommitCommands(kGroup, 5));
-  cluster.GetMachine(2).Kill();
-  ASSERT_TRUE(GetDisk(2).FlipRandomBit("snapshot-"));
-  constexpr uint64_t kStateBytes = 1 << 20;
-  cluster.FindStateMachine(1, kGroup)->SetEstimatedBytes(kStateBytes);
-  StartNode(2);
-  ASSERT_TRUE(cluster.GetSimulator().RunUntil(
-      [&] { return cluster.FindHost(2)->GetReservedStateBytes() == kStateBytes; }, 5s));
-  cluster.GetMachine(1).Kill();
   StartNode(3);
   EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 10s));
+}
+
+// A known issue: unanswered requests double the stall timeout too.
+TEST_F(InterruptedSnapshotRepairTest, KnownIssueReplicaAsksAPeerSoonAfterItsReturn) {
+  RunFor(35s);
+  StartNode(3);
+  const bool has_committed = cluster.CommitCommands(kGroup, 1, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_committed), "has_committed");
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 30s));
 }
 
 // One of CheckedMachine's blocks in 2.7 s, so the reception counts as stalled after each of them.
